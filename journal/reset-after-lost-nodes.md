@@ -26,7 +26,7 @@ By induction, each slot that has stored a withdrawal has it or a later reset. No
 - *Unsigned IDs.* A collector could cause resets, and so drop the successor that removes it.
 - *Publishing an ID before a majority has it.* The loss of that one node would then reset the other two.
 - *A keeper waits only for the tally*, since a descriptor needs no other link. That was built first, and [trusted the tally](bugs/image-signs-before-keeper-answers.md).
-- *Hiding the pending files during the wait.* A network that restarts would describe a round with the old file first.
+- *Hiding the pending files from the start of the wait.* A network that restarts would describe a round with the old file first. Never hiding them [stopped rounds](bugs/one-way-link-stops-rounds.md), so a node does after one sync timeout.
 - *Suspend instead of drop*, until the silent node answers. That needs a third state per entry, since new approvals must count meanwhile.
 - *The reset as an entry of the log.* An old backup gives it a low sequence number, and the merge discards entries that are 256 behind.
 - *Reset only the new directory.* An approval between the command and the node's start would be dropped. So the source is reset, and then copied.
@@ -37,8 +37,9 @@ By induction, each slot that has stored a withdrawal has it or a later reset. No
 
 - After a restore of a collector of three nodes, the first `node replace` drops what the operator has repeated. The runbook repeats decisions last.
 - After each reset, a collector that follows rosters needs one `approve`, and the network keeps its roster until then.
-- A restore that reaches no other collector cannot take over their IDs, so the node resets again when it does.
-- With four keepers or more, one that starts without a link to another signs no new file. If all approve one meanwhile, rounds wait for that link.
+- A restore cannot take over the IDs of a collector that does not answer. If only that one has an ID, the node resets again at its return.
+- Of two dropped files of one kind, only one can be repeated: the second command withdraws the first, as any repeated approval does.
+- A node that has not reached every other collector since its start keeps the network on the files in use. A successor's first round waits for it.
 - An image drops what is pending even if the lost command was no withdrawal.
 - A command waits up to 3 s longer beside a silent collector. Each adds 9 bytes to a record for good, and each reset about 30.
 

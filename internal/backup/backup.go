@@ -128,6 +128,8 @@ func (w archiveWriter) addOptionalFiles(cfg *config.Config) error {
 func (w archiveWriter) addOptionalFile(name, source string) error {
 	if info, err := os.Lstat(source); err == nil && info.Mode().IsRegular() {
 		return visitFile(name, source, w.addMember)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return nil
 }

@@ -60,3 +60,9 @@ func TestRestoredDirectoryAppearsOnlyWhenComplete(t *testing.T) {
 	_, err := Restore(path, directory)
 	assert.RequireNoError(t, err)
 }
+
+func TestOptionalFileThatCannotBeInspectedIsAnError(t *testing.T) {
+	directory := t.TempDir()
+	assert.RequireNoError(t, archiveWriter{}.addOptionalFile("missing", directory+"/missing"))
+	assert.ExpectError(t, archiveWriter{}.addOptionalFile("invalid", directory+"/\x00"), "invalid argument")
+}

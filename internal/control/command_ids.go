@@ -107,9 +107,9 @@ func (n *Node) signConfirmedIDs(own network.Collector, ids []protocol.CommandID)
 }
 
 // exchangeIDs sends ids to nodes of other collectors. Each response has only the IDs that this collector has signed.
-func (n *Node) exchangeIDs(endpoints []network.Collector, ids []protocol.CommandID) []answer[protocol.CommandIDResponse] {
+func (n *Node) exchangeIDs(endpoints []network.Collector, ids []protocol.CommandID, timeout time.Duration) []answer[protocol.CommandIDResponse] {
 	key := n.Key.Public()
-	answers := askEndpoints[protocol.CommandIDResponse](n, endpoints, &protocol.CommandIDRequest{Collector: key, IDs: ids}, probeTimeout)
+	answers := askEndpoints[protocol.CommandIDResponse](n, endpoints, &protocol.CommandIDRequest{Collector: key, IDs: ids}, timeout)
 	for _, response := range listResponses(answers) {
 		response.IDs = selectValidIDs(response.IDs, key)
 	}
@@ -133,7 +133,7 @@ func (n *Node) publishCommandIDs(generations network.Generations, own network.Co
 		return
 	}
 	nodeCounts, slots := map[identity.PublicKey]int{}, map[identity.PublicKey][]int{}
-	for _, a := range n.exchangeIDs(n.listOtherEndpoints(generations), confirmed) {
+	for _, a := range n.exchangeIDs(n.listOtherEndpoints(generations), confirmed, probeTimeout) {
 		key := a.node.PublicKey
 		if a.err == nil {
 			slots[key] = append(slots[key], nodeCounts[key])
@@ -198,9 +198,9 @@ func (n *Node) checkNetworkCommands(tally, keeper network.Collector, known []int
 
 // commandExchange is the state of PollCommandIDs.
 type commandExchange struct {
-	hasEveryCommand atomic.Bool
-	// isMissingCommand is set if missing was not empty at the end of the latest poll.
-	isMissingCommand atomic.Bool
+	// state is a node.CommandState. problem explains node.WithholdsChanges.
+	state   atomic.Int32
+	problem atomic.Pointer[node.Problem]
 	// storeMutex serializes the calls of AnswerCommandIDRequest.
 	storeMutex sync.Mutex
 
@@ -212,10 +212,16 @@ type commandExchange struct {
 	missing []protocol.CommandID
 	// hasAsked is set once hasAskedEveryCollector has held for a generation.
 	hasAsked bool
+	// lastFailure describes the latest request without an answer.
+	lastFailure string
+	// checkedAt is the uptime of the first poll, or of the latest that has ended with every command.
+	checkedAt time.Duration
 }
 
-// HasEveryCommand is node.Settings.HasEveryCommand. It is false until PollCommandIDs has asked the other collectors.
-func (r *Replicator) HasEveryCommand() bool { return r.commands.hasEveryCommand.Load() }
+// GetCommandState is that of node.Settings.
+func (r *Replicator) GetCommandState() node.CommandState {
+	return node.CommandState(r.commands.state.Load())
+}
 
 // PollCommandIDs exchanges the IDs with each process of another collector once, and again after a command. It then obtains the commands
 // that this node lacks from its siblings, or performs a reset.
@@ -223,7 +229,10 @@ func (r *Replicator) PollCommandIDs() error {
 	if r.Ledger.IsReplaced() {
 		return nil
 	}
-	defer func() { r.commands.isMissingCommand.Store(len(r.commands.missing) > 0) }()
+	if r.commands.sent == nil {
+		r.commands.sent, r.commands.checkedAt = map[string]codec.Digest{}, r.Ledger.GetEnvironment().GetUptime()
+	}
+	defer r.updateCommandState()
 	if err := r.exchangeWithReachableNodes(); err != nil {
 		return err
 	}
@@ -249,33 +258,55 @@ func (r *Replicator) PollCommandIDs() error {
 	return cmp.Or(err, r.updateMissingIDs())
 }
 
-// listMissingCommands says why the node signs no change.
+// listMissingCommands says why the node signs no change, if it has one.
 func (r *Replicator) listMissingCommands() []node.Problem {
-	if !r.commands.isMissingCommand.Load() {
-		return nil
+	settings := r.Ledger.GetEnvironment().GetSettings()
+	hasChange := len(settings.Measurements) > 1 || len(settings.Rosters) > 1 || settings.Generations.GetLatest().Start > max(r.Ledger.GetProgress().Descriptor, settings.Generations[0].Start)
+	if problem := r.commands.problem.Load(); problem != nil && (hasChange || problem == missingCommandProblem) {
+		return []node.Problem{*problem}
 	}
-	return []node.Problem{{
-		Kind:        node.CatchingUp,
-		Description: "This node lacks a command of its operator that the other collectors know, so it signs no new file or successor.",
-		Action:      "Start this collector's other nodes, and let this one write to approved_directory.",
-	}}
+	return nil
+}
+
+var missingCommandProblem = &node.Problem{
+	Kind:        node.CatchingUp,
+	Description: "This node lacks a command of its operator that the other collectors know, so it signs no new file or successor.",
+	Action:      "Start this collector's other nodes, and let this one write to approved_directory.",
 }
 
 // updateMissingIDs reads the records after the answers, since a command writes them before it publishes its ID.
 func (r *Replicator) updateMissingIDs() error {
 	c := &r.commands
-	if len(c.missing) > 0 {
-		known, err := r.loadCommandIDs()
-		if err != nil {
-			c.hasEveryCommand.Store(false)
-			return err
+	if len(c.missing) == 0 {
+		return nil
+	}
+	known, err := r.loadCommandIDs()
+	c.missing = slices.DeleteFunc(c.missing, known.contains)
+	r.updateCommandState()
+	return err
+}
+
+func (r *Replicator) updateCommandState() {
+	c, env := &r.commands, r.Ledger.GetEnvironment()
+	state := node.MayLackCommand
+	var problem *node.Problem
+	switch {
+	case c.hasAsked && len(c.missing) == 0:
+		state, c.checkedAt = node.HasEveryCommand, env.GetUptime()
+	case env.GetUptime()-c.checkedAt < r.Ledger.GetTiming().SyncTimeout:
+	case len(c.missing) > 0:
+		state, problem = node.WithholdsChanges, missingCommandProblem
+	default:
+		state, problem = node.WithholdsChanges, &node.Problem{
+			Kind:        node.CatchingUp,
+			Description: "This node signs no new file or successor until it has asked every other collector for this one's commands." + c.lastFailure,
+			Action:      "Let this node reach most nodes of each other collector.",
 		}
-		c.missing = slices.DeleteFunc(c.missing, known.contains)
 	}
-	if hasEveryCommand := c.hasAsked && len(c.missing) == 0; c.hasEveryCommand.Swap(hasEveryCommand) != hasEveryCommand {
-		r.Ledger.GetEnvironment().Wake()
+	c.problem.Store(problem)
+	if c.state.Swap(int32(state)) != int32(state) {
+		env.Wake()
 	}
-	return nil
 }
 
 func (r *Replicator) exchangeWithReachableNodes() error {
@@ -303,11 +334,10 @@ func (r *Replicator) exchangeWithReachableNodes() error {
 			}
 		}
 	}
-	if c.sent == nil {
-		c.sent = map[string]codec.Digest{}
-	}
-	for _, a := range r.exchangeIDs(endpoints, c.signed) {
-		if a.err == nil {
+	for _, a := range r.exchangeIDs(endpoints, c.signed, r.Ledger.GetTiming().SyncTimeout) {
+		if a.err != nil {
+			c.lastFailure = fmt.Sprintf(" The latest failure was at %s: %v.", a.node.Name, a.err)
+		} else {
 			c.sent[a.node.Address] = digests[a.node.Address]
 			c.missing = append(c.missing, a.response.IDs...)
 		}
@@ -317,7 +347,7 @@ func (r *Replicator) exchangeWithReachableNodes() error {
 }
 
 // hasAskedEveryCollector reports whether generation lists this collector, and a majority of the nodes of each other has answered.
-// Any one of those may be the only honest one, and a descriptor needs them all anyway.
+// Any one of those may be the only honest one, and a descriptor needs them all to run.
 func (r *Replicator) hasAskedEveryCollector(generation *network.Generation) bool {
 	for _, other := range generation.ListCollectors() {
 		nodes := r.Ledger.ListNodes(other.PublicKey)

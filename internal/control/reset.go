@@ -129,7 +129,7 @@ func (n *Node) planReset(view networkView) (*Reset, error) {
 		}
 	}
 	reset := &Reset{node: n, generations: view.Generations, finalCount: count, hasSiblings: len(view.own.OtherAddresses) > 0}
-	for _, response := range listResponses(n.exchangeIDs(n.listOtherEndpoints(view.Generations), nil)) {
+	for _, response := range listResponses(n.exchangeIDs(n.listOtherEndpoints(view.Generations), nil, probeTimeout)) {
 		reset.lostIDs = append(reset.lostIDs, response.IDs...)
 	}
 	return reset, nil

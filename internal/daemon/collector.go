@@ -56,7 +56,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	}
 	d.services.AddCloser(d.runtime.StopTasks)
 	d.replicator = d.newReplicator(ctx, machine)
-	d.settings.AttachLedger(machine.GetLedger(), d.replicator.HasEveryCommand)
+	d.settings.AttachLedger(machine.GetLedger(), d.replicator.GetCommandState)
 
 	peerListener, peerErr := d.services.ListenTCP(ctx, peerserver.Listen, "listen", d.config.Listen)
 	httpListener, httpErr := d.services.ListenTCP(ctx, new(net.ListenConfig).Listen, "http_listen", d.config.HTTPListen)

@@ -72,7 +72,7 @@ func (k *Keeper) handleDescribe(peer identity.PublicKey, request *protocol.Descr
 	k.requestMajority(k.getReplica(round.Times), k.findRoundKey(round, round.Network.FindKeeper(k.env.Key.Public())).isWhole(), replicaRequest, func(_ *protocol.ReplicaResponse, refusal *protocol.Refusal) {
 		if refusal != nil {
 			respond(refusal)
-		} else if !k.ledger.MaySignFiles(k.ledger.GetApprovals(), round.MeasurementDigest, round.Roster) {
+		} else if !k.ledger.MaySignFiles(k.ledger.GetApprovals(), round.ID, round.MeasurementDigest, round.Roster) {
 			// A withdrawal can end during the wait for a sibling.
 			respond(protocol.Refuse(protocol.Unavailable, "a file of the draft is withdrawn"))
 		} else {
@@ -113,7 +113,7 @@ func (k *Keeper) checkDraftContents(round *protocol.Round) *protocol.Refusal {
 		return protocol.Refuse(protocol.Unavailable, "measurement version %d or roster version %d does not follow this node's latest descriptor",
 			round.MeasurementVersion, round.RosterVersion)
 	}
-	if !k.ledger.MaySignFiles(approvals, round.MeasurementDigest, round.Roster) {
+	if !k.ledger.MaySignFiles(approvals, round.ID, round.MeasurementDigest, round.Roster) {
 		return protocol.Refuse(protocol.Unavailable, "keeper is catching up")
 	}
 	// Readers with an earlier network file could never verify the result. A restored tally fetches the endorsements within seconds.

@@ -62,8 +62,16 @@ func (l *Ledger) GetApprovals() node.Settings {
 	if usage := l.usages[approval.Measurement]; usage.Witness != nil {
 		approvals.Measurements = listSignable(settings.Measurements, settings.Bases[approval.Measurement], usage, &usage.Witness.Measurement)
 		approvals.Rosters = listSignable(settings.Rosters, settings.Bases[approval.Roster], l.usages[approval.Roster], l.rosterInUse)
+		if settings.ReadCommandState() == node.WithholdsChanges {
+			approvals.Measurements = selectInUse(approvals.Measurements, usage)
+			approvals.Rosters = selectInUse(approvals.Rosters, l.usages[approval.Roster])
+		}
 	}
 	return approvals
+}
+
+func selectInUse[Content any](files []node.Approved[Content], usage Usage) []node.Approved[Content] {
+	return slices.DeleteFunc(files, func(file node.Approved[Content]) bool { return file.Digest != usage.Digest })
 }
 
 // listSignable returns the file in use, unless its content is nil, and then those of files that usage has not retired.
@@ -83,10 +91,10 @@ func listSignable[Content any](files []node.Approved[*Content], base approval.Ve
 }
 
 // MaySignFiles reports whether the node can tell that two files of approvals are not withdrawn. It reads the disk for a file
-// that is not in use. While a successor has no descriptor, the same must hold for its installation.
-func (l *Ledger) MaySignFiles(approvals node.Settings, measurementDigest, rosterDigest codec.Digest) bool {
-	mayLackCommand := approvals.HasEveryCommand != nil && !approvals.HasEveryCommand()
-	if mayLackCommand && len(approvals.Generations) > 1 && approvals.Generations.GetLatest().Start > l.GetProgress().Descriptor {
+// that is not in use. For the first round id of a successor, the same must hold for its installation.
+func (l *Ledger) MaySignFiles(approvals node.Settings, id protocol.RoundID, measurementDigest, rosterDigest codec.Digest) bool {
+	mayLackCommand := approvals.ReadCommandState() != node.HasEveryCommand
+	if generation := approvals.Generations.FindByRoundStart(int64(id)); mayLackCommand && generation != approvals.Generations[0] && generation.Start > l.GetProgress().Descriptor {
 		return false
 	}
 	maySign := func(kind approval.Kind, digest codec.Digest) bool {

@@ -121,7 +121,7 @@ func TestNodeThatAwaitsItsSiblingsSignsOnlyTheFilesInUse(t *testing.T) {
 	approvals := l.GetApprovals()
 	for _, approvals.AwaitsSiblings = range []bool{true, false} {
 		for index, relays := range approvals.Rosters {
-			if maySign := l.MaySignFiles(approvals, approvals.Measurements[0].Digest, relays.Digest); maySign != (index == 0 || !approvals.AwaitsSiblings) {
+			if maySign := l.MaySignFiles(approvals, 0, approvals.Measurements[0].Digest, relays.Digest); maySign != (index == 0 || !approvals.AwaitsSiblings) {
 				t.Errorf("signing roster %d is %t while AwaitsSiblings is %t", index, maySign, approvals.AwaitsSiblings)
 			}
 		}

@@ -35,10 +35,30 @@ type Settings struct {
 	Witnesses []protocol.SignedDescriptor
 	// AwaitsSiblings is set from a node's start until it has asked its siblings for the withdrawals that it has missed.
 	AwaitsSiblings bool
-	// HasEveryCommand, unless it is nil, reports whether the other collectors know no command of this one that the node lacks.
-	HasEveryCommand func() bool
+	// GetCommandState may be nil, which stands for HasEveryCommand.
+	GetCommandState func() CommandState
 	// BlockedRelays is the blocked_relays of a node of the tally, sorted and without repetitions.
 	BlockedRelays []identity.PublicKey
+}
+
+// CommandState says whether the other collectors may know a command of this one that the node lacks.
+type CommandState int32
+
+// The values of CommandState. In the first two the node signs no change.
+const (
+	// MayLackCommand lasts for a sync timeout at most. The node still offers its pending files, so that a restart delays none.
+	MayLackCommand CommandState = iota
+	// WithholdsChanges follows. The node offers only the files in use, so that rounds go on.
+	WithholdsChanges
+	HasEveryCommand
+)
+
+// ReadCommandState calls GetCommandState.
+func (s *Settings) ReadCommandState() CommandState {
+	if s.GetCommandState == nil {
+		return HasEveryCommand
+	}
+	return s.GetCommandState()
 }
 
 // FindTable returns the encoding of the detached address table with the given digest, or nil.

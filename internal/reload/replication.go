@@ -76,14 +76,14 @@ func (w *Watcher) StartReplication(ctx context.Context, replicator *control.Repl
 	})
 }
 
-// pollCommandIDs polls more often while the node may sign no change.
+// pollCommandIDs polls more often just after the start.
 func (w *Watcher) pollCommandIDs(ctx context.Context, replicator *control.Replicator) {
 	for interval := collectorPollInterval; node.WaitForDelay(ctx, unixsocket.ComputeAlignedDelay(interval)); {
 		if err := replicator.PollCommandIDs(); err != nil && !errors.Is(err, storage.ErrLocked) {
 			w.logger.Error("cannot compare this node's commands with those that the other collectors know", "error", err)
 			node.WaitForDelay(ctx, replicator.Ledger.GetTiming().SyncTimeout)
 		}
-		if interval = collectorPollInterval; replicator.HasEveryCommand() {
+		if interval = collectorPollInterval; replicator.GetCommandState() != node.MayLackCommand {
 			interval = control.PollInterval
 		}
 	}

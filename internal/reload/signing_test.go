@@ -27,7 +27,7 @@ func TestNodeSignsNoWithdrawnFileBeforeItsReload(t *testing.T) {
 	for range 2 {
 		approvals := l.GetApprovals()
 		for _, expected := range []bool{true, false} {
-			if maySign := l.MaySignFiles(approvals, approvals.Measurements[0].Digest, approvals.Rosters[1].Digest); maySign != expected {
+			if maySign := l.MaySignFiles(approvals, 0, approvals.Measurements[0].Digest, approvals.Rosters[1].Digest); maySign != expected {
 				t.Errorf("signing the second roster is %t, expected %t", maySign, expected)
 			}
 			installedtest.ApproveRosters(t, cfg, configtest.RelayCount)

@@ -39,8 +39,8 @@ type Watcher struct {
 	logger    *slog.Logger
 	// ledger is nil on a relay. It can refuse the generation list of current.
 	ledger *ledger.Ledger
-	// hasEveryCommand is node.Settings.HasEveryCommand.
-	hasEveryCommand func() bool
+	// getCommandState is node.Settings.GetCommandState.
+	getCommandState func() node.CommandState
 
 	current atomic.Pointer[node.Settings]
 	problem atomic.Pointer[node.Problem]
@@ -95,10 +95,10 @@ func (w *Watcher) ListProblems() (problems []node.Problem) {
 	return problems
 }
 
-// AttachLedger must precede the ledger's first step, and the first request to a collector. hasEveryCommand is that of node.Settings.
-func (w *Watcher) AttachLedger(l *ledger.Ledger, hasEveryCommand func() bool) {
+// AttachLedger must precede the ledger's first step, and the first request to a collector. getCommandState is that of node.Settings.
+func (w *Watcher) AttachLedger(l *ledger.Ledger, getCommandState func() node.CommandState) {
 	settings := *w.current.Load()
-	settings.HasEveryCommand, w.hasEveryCommand = hasEveryCommand, hasEveryCommand
+	settings.GetCommandState, w.getCommandState = getCommandState, getCommandState
 	settings.AwaitsSiblings = len(l.ListOwnNodes()) > 1
 	w.ledger = l
 	w.awaitsSiblings.Store(settings.AwaitsSiblings)
@@ -192,7 +192,7 @@ func (w *Watcher) loadChecked() (*node.Settings, error) {
 	}
 	previous := w.current.Load()
 	settings.AwaitsSiblings = awaitsSiblings
-	settings.HasEveryCommand = w.hasEveryCommand
+	settings.GetCommandState = w.getCommandState
 	settings.IsStillApproved = w.directory.IsStillApproved
 	// Rounds still refer to the previous copy of a roster.
 	for index, approved := range settings.Rosters {

@@ -89,7 +89,12 @@ func (h *host) reloadSettings(awaitsSiblings bool) {
 		*settings = *files.BuildSettings()
 		settings.Memberships = h.files.memberships
 		settings.AwaitsSiblings = awaitsSiblings
-		settings.HasEveryCommand = func() bool { return h.simulator.operators.idPollers[h.process].HasEveryCommand() }
+		settings.GetCommandState = func() node.CommandState {
+			if poller := h.simulator.operators.idPollers[h.process]; poller != nil {
+				return poller.GetCommandState()
+			}
+			return node.MayLackCommand
+		}
 		settings.IsStillApproved = func(kind approval.Kind, digest codec.Digest) bool {
 			return slices.Contains(h.files.approvals[kind].ListSignable(), digest)
 		}

@@ -239,6 +239,36 @@ func TestRevertedKeeperWaitsForEveryCollector(t *testing.T) {
 	}
 }
 
+// The keeper restarts, and cannot dial the tally from then on. All approve a file, and it has a distant successor.
+func TestRoundsGoOnWhileAKeeperCannotAskForItsCommands(t *testing.T) {
+	runProcedure(t, 0, func(o *operator) {
+		c := o.collectors[1]
+		o.waitForPublication()
+		o.hasFaults = true
+		o.requireSuccess(o.approveFile(c, o.files[2]))
+		distant := c.nodes[0].files.network.Generations
+		distant = append(slices.Clone(distant), &network.Generation{
+			Name: distant[0].Name, Start: firstStart.Add(1000 * o.schedule.RoundDuration).Unix(), Previous: distant[0].ComputeDigest(),
+			Tally: distant[0].Tally, Keepers: distant[0].Keepers,
+		})
+		c.nodes[0].files.network.Generations = distant
+		c.nodes[0].stop(time.Second, false)
+		o.addPartition(7*o.schedule.RoundDuration, func(caller, callee *host, _ bool) bool { return caller == c.nodes[0] && callee.role == tallyRole })
+		for _, other := range []*collector{o.collectors[0], o.collectors[2]} {
+			o.requireSuccess(o.approveFile(other, o.files[2]))
+		}
+		approvedAt := o.now
+		o.Sleep(5 * o.schedule.RoundDuration)
+		if convertTick(o.latestPublished) < approvedAt+3*o.schedule.RoundDuration || o.listFilesInUse()[0] != o.files[0] {
+			t.Errorf("the latest result is of %s, expected rounds with the earlier measurement after %s", convertTick(o.latestPublished), approvedAt)
+		}
+		assert.ExpectText(t, fmt.Sprint(o.idPollers[c.nodes[0].process].ListProblems()), "until it has asked every other collector")
+		if o.Sleep(4 * o.schedule.RoundDuration); o.listFilesInUse()[0] != o.files[2] {
+			t.Error("no round uses the approved measurement after the partition")
+		}
+	})
+}
+
 // A copy of the keeper that has never started installs the unchanged network file.
 func TestCommandAtATrialRestoreDropsNoApprovalOfTheRealNode(t *testing.T) {
 	runProcedure(t, 0, func(o *operator) {
