@@ -158,9 +158,13 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 	return end, isOver && !lacksShardMajority(c.round, unreachable)
 }
 
-// mayKeepReportsOut reports whether an outage of findOutageEnd lasts, or has ended too recently for every relay's retry.
-func (t *Tally) mayKeepReportsOut(r *round, timing ledger.Timing) bool {
-	outageEnd, isOver := t.findOutageEnd(r, timing)
+// mayKeepReportsOut reports whether an outage of findOutageEnd lasts, or has ended too recently for every relay's retry. Once
+// reports have come in, only an enrollment's wait for a keeper shows that more relays are trying.
+func (t *Tally) mayKeepReportsOut(r *round, reportedCount int, timing ledger.Timing) bool {
+	outageEnd, isOver := findLatest(r.collection.getLastKeeperOutage(), r.progress.lastKeeperOutage), true
+	if reportedCount == 0 {
+		outageEnd, isOver = t.findOutageEnd(r, timing)
+	}
 	return !isOver || r.collection.isWaitingForKeeper() || t.env.Now().Before(outageEnd.Add(r.collection.round.Measurement.Schedule.ReportGrace/4))
 }
 

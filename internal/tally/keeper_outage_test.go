@@ -149,3 +149,22 @@ func TestRoundThatIsLostToAKeeperBlamesNoRelay(t *testing.T) {
 		t.Errorf("the reason is %q with the participation %v, expected only the keeper's outage", info.Reason, info.Participation)
 	}
 }
+
+func TestLateOutageThatKeepsNoReportOutHidesNoShortageOfRelays(t *testing.T) {
+	for name, interrupt := range map[string]func(*fixture){
+		"the tally restarts":   (*fixture).restartTally,
+		"the keepers are down": func(f *fixture) { f.tamper = func(int, protocol.Message) protocol.Message { return nil } },
+	} {
+		f := newEnrolledFixture(t)
+		f.sendReports(0x3f)
+		expiry := f.round.Times.GetExpiryTime()
+		f.advanceTo(expiry.Add(-2 * time.Second))
+		interrupt(f)
+		for range 3 {
+			f.advanceTo(f.runtime.Now().Add(time.Second))
+		}
+		if reason := f.tally.GetLedger().BuildRoundInfo(f.tally.GetLedger().Get(roundID)).Reason; !strings.Contains(reason, "6 reported, 7 needed") {
+			t.Errorf("%s, and the reason is %q, expected the count of reports", name, reason)
+		}
+	}
+}

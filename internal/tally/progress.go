@@ -344,12 +344,12 @@ func isIncluded(flags relayFlags) bool { return flags&(flagIncluded|flagConflict
 // while the collectors may be keeping reports out, since it would blame the relays.
 func (t *Tally) recordParticipation(r *round, entry *ledger.Entry, timing ledger.Timing) {
 	c := r.collection
-	inclusions, _ := selectRelays(t.mergeProgress(r, timing), isIncluded)
+	inclusions, reportedCount := selectRelays(t.mergeProgress(r, timing), isIncluded)
 	if entry.Proposal != nil && len(entry.Proposal.Inclusions) == len(inclusions) {
 		inclusions = entry.Proposal.Inclusions
 	} else if slices.ContainsFunc(c.shards, func(s *shard) bool { return s != nil && !s.hasLoadedRecords() }) {
 		return
-	} else if r.coordinator.pending == nil && t.mayKeepReportsOut(r, timing) {
+	} else if r.coordinator.pending == nil && t.mayKeepReportsOut(r, reportedCount, timing) {
 		t.ledger.SetParticipation(c.round.ID, protocol.Participation{})
 		return
 	}
