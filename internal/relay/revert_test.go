@@ -1,10 +1,12 @@
 package relay_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // A reverted machine has the state of the snapshot, so pauseMachine stands for a revert whose clocks advance, and freezeMachine for
@@ -166,4 +168,21 @@ func TestRevertOfOnlyTheRelayCostsTheRound(t *testing.T) {
 	f.advanceTo(80)
 	f.pauseRelay(func() { f.advanceTo(82); restoreCount++ })
 	f.requireCounts(60, noReport, 60)
+}
+
+// The lost execution has had 10 events, and the reboot takes no time.
+func TestRevertBeforeARebootWithoutTheTally(t *testing.T) {
+	f := newFixture(t, oneSource).setAllowance(25 * time.Second)
+	d := f.startDaemon()
+	f.advanceTo(15)
+	f.isCutOff = true
+	f.freezeMachine(20, 30)
+	f.reboot(d, 35, 35, 10*time.Second)
+	f.isCutOff = false
+	f.advanceTo(69)
+	var violation error
+	if report := f.readReport(0); report.IsAllocated() && report.GetCounters()[0] != 60 {
+		violation = fmt.Errorf("the report has %d of 60 events", report.GetCounters()[0])
+	}
+	knownissue.ExpectFailure(t, "revert-before-a-reboot", violation, "has 50 of 60 events")
 }
