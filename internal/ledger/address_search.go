@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 )
 
 // The time selects the addresses of a collector that a successor moves, and confirming that time can need its answer. So while the
@@ -25,7 +26,7 @@ func (l *Ledger) resolvePeer(key identity.PublicKey) network.Collector {
 	return l.resolveCollector(key)
 }
 
-// updateAddressTrials turns to other addresses for each collector of which all nodes have failed, at most once per SyncInterval.
+// updateAddressTrials turns to other addresses for each collector of which no majority of the nodes may answer, at most once per SyncInterval.
 func (l *Ledger) updateAddressTrials() {
 	generations := l.GetGenerations()
 	if l.clock.WasConfirmed() || len(generations) == 1 {
@@ -36,8 +37,9 @@ func (l *Ledger) updateAddressTrials() {
 	uptime := l.env.GetUptime()
 	for _, key := range l.peerKeys {
 		trial, isFound := l.addressTrials[key]
-		mayAnswer := slices.ContainsFunc(l.peersByCollector[key], func(p *peer) bool { return p.sync.LastError == nil })
-		if key == l.key || mayAnswer || isFound && uptime-trial.since < l.computeTiming().SyncInterval {
+		nodes := l.peersByCollector[key]
+		mayVote := countPeers(nodes, func(p *peer) bool { return p.sync.LastError == nil }) >= node.ComputeMajority(len(nodes))
+		if key == l.key || mayVote || isFound && uptime-trial.since < l.computeTiming().SyncInterval {
 			continue
 		}
 		if !isFound {

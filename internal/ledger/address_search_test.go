@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -27,6 +28,32 @@ func TestWrongClockIsOutvotedByAKeeperThatASuccessorMoves(t *testing.T) {
 		now, _, isConfirmed := wrong.ReadClock()
 		if address := wrong.ListNodes(successor.Keepers[1].PublicKey)[0].Address; !isConfirmed || now.Sub(c.now).Abs() > time.Second || address != expected {
 			t.Errorf("with the offset %s, the time is %s (confirmed: %t) and the address %q, expected %s and %q", offset, now, isConfirmed, address, c.now, expected)
+		}
+	}
+}
+
+// A pending successor moves two of the three nodes of each keeper. The tally's nodes start without a network.
+func TestAddressTrialLeavesAGenerationOfWhichOnlyAMinorityAnswers(t *testing.T) {
+	c := newCluster(t, 3)
+	successor := c.appendSuccessor(func(g *network.Generation) {
+		g.Start = c.now.Add(time.Hour).Unix()
+		for index := range g.Keepers {
+			g.Keepers[index].OtherAddresses = []string{fmt.Sprint("moved-", index, "/1"), fmt.Sprint("moved-", index, "/2")}
+		}
+	})
+	var restarted []*clusterNode
+	for slot, address := range successor.Tally.ListAddresses() {
+		restarted = append(restarted, c.startNode(successor.Tally.WithAddress(address), slot, c.peers.BuildSettings(), nodetest.NewStore()))
+		restarted[slot].cannotDial = true
+	}
+	c.runFor(200 * time.Millisecond)
+	for _, n := range restarted {
+		n.cannotDial = false
+	}
+	c.runFor(10 * time.Second)
+	for _, n := range restarted {
+		if _, _, isConfirmed := n.ReadClock(); !isConfirmed {
+			t.Errorf("the time of %s is not confirmed", n.address)
 		}
 	}
 }
