@@ -14,5 +14,5 @@ The record of an ended daemon is renamed, and keeps that uptime, because a follo
 
 **Cost.** Two listings of the run directory per run and connection, without the relay's mutex. If nobody sees the old daemon end, the frames until the relay's return are lost too, and so are the source's earlier ones that had not arrived.
 
-**Tests.** `TestOrphanedDaemonExcludesARelayThatIsAbsentForTheWholeRound`, with real processes and totals, `TestFramesBesideAnOrphanedDaemonDoNotCount` and `TestEndOfAnOrphanedDaemonStaysKnown`.
+**Tests.** `TestOrphanedDaemonExcludesARelayThatIsAbsentForTheWholeRound`, with real processes and totals, `TestFramesBesideAnOrphanedDaemonDoNotCount`, `TestOrphanedDaemonsAreCheckedAgainAfterAPause` and `TestEndOfAnOrphanedDaemonStaysKnown`.
 They replace an expected failure whose relay had no rounds, and so could not show this fix. Another model made the check return nothing, and the first test failed in its four cases with an orphan.
