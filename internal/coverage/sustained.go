@@ -52,6 +52,7 @@ func (t *Tracker) DiscardStaleReading(sentAt, collectorTime int64) bool {
 
 // ApplySustainedReadings follows AddReading, unless the tally has said that its time may be stale.
 func (t *Tracker) ApplySustainedReadings() {
+	t.VouchedBoot = t.Timeline.GetNow().Boot
 	for _, round := range t.rounds {
 		if !round.HasEnded {
 			t.applySustainedRange(round)

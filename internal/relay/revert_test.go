@@ -147,6 +147,14 @@ func TestOutageThatCannotBeARevertKeepsTheRound(t *testing.T) {
 			f.tally.timeOffset = 0
 			f.tally.nodes[0].restart()
 		}, []int64{60}},
+		"reboot among times that may be stale, and a restart of the tally": {func(f *fixture, d *daemon) {
+			f.advanceTo(5)
+			f.tally.timeOffset, f.tally.news.MayBeStale = -8*time.Second, true
+			f.reboot(d, 10, 10, 0)
+			f.advanceTo(40)
+			f.tally.timeOffset, f.tally.news.MayBeStale = 0, false
+			f.tally.nodes[0].restart()
+		}, []int64{60}},
 		"restart of the tally": {func(f *fixture, _ *daemon) { f.advanceTo(20); f.tally.nodes[0].restart() }, []int64{60}},
 	})
 }
