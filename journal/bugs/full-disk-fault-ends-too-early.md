@@ -10,6 +10,8 @@
 
 **Fix.** The fault ends only when the node listens or has exited, for at most 15 s. A process that was started with a free disk, or that listens 1 s after the end, still must not exit.
 
+**Check.** A model that did not write the change planted a keeper that exits 6 s after each restart, and one that never listens. `full_disk_of_a_keeper_past_expiry` failed with `stays-up` for both, and passed without them.
+
 **Cost.** None in the product.
 
 **Test.** `TestPromises/seed_7317`, with `-first-seed 7317 -seeds 1`.
