@@ -26,6 +26,8 @@ const (
 	roleVariable = "KALCOUNT_LINKS_ROLE"
 	emulatorRole = "emulator"
 	isolatedRole = "isolated"
+	// childVariable is set in a process that runs one parallel test.
+	childVariable = "KALCOUNT_LINKS_CHILD"
 
 	tunPath    = "/dev/net/tun"
 	deviceName = "wan"
@@ -66,6 +68,23 @@ func TestMain(m *testing.M) {
 func requireNamespaces(t testing.TB) {
 	if os.Getenv(roleVariable) != isolatedRole {
 		t.Skipf("creating network namespaces needs root and %s", tunPath)
+	}
+}
+
+// runInParallel runs test beside others that need little CPU time. A process has one namespace for relays, so test gets a process of its own.
+func runInParallel(t *testing.T, test func()) {
+	harness.RequireLongTests(t)
+	requireNamespaces(t)
+	if os.Getenv(childVariable) != "" {
+		test()
+		return
+	}
+	t.Parallel()
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v", "-output-dir="+*outputDirectory)
+	command.Env = append(os.Environ(), roleVariable+"=", childVariable+"=1")
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: unix.SIGKILL}
+	if output, err := command.CombinedOutput(); err != nil || !strings.Contains(string(output), "--- PASS: "+t.Name()) {
+		t.Errorf("the test's process has not passed, with the error %v:\n%s", err, output)
 	}
 }
 

@@ -39,20 +39,29 @@ func TestBurstThatOverlapsLaterRoundsIncludesEveryRelay(t *testing.T) {
 
 // Every collector's link has the rate that plan states for it.
 func TestPlannedRateCarriesTheClosing(t *testing.T) {
-	harness.RequireLongTests(t)
-	runScenario(t, scenario{relayCount: 300, tallyNodeCount: 3, isSmall: true, rateFactor: 1, reportGrace: 40 * time.Second, enrollWindow: 40 * time.Second})
+	runInParallel(t, func() {
+		runScenario(t, scenario{relayCount: 300, tallyNodeCount: 3, isSmall: true, rateFactor: 1, reportGrace: 40 * time.Second, enrollWindow: 40 * time.Second})
+	})
+}
+
+// The tally's links have 52 kbit/s. The round needs over two minutes of them, in which later rounds open.
+func TestQuarterOfThePlannedRateCarriesASmallRound(t *testing.T) {
+	runInParallel(t, func() {
+		runScenario(t, scenario{relayCount: 20, tallyNodeCount: 3, isSmall: true, rateFactor: 0.25, reportGrace: 40 * time.Second, enrollWindow: 40 * time.Second})
+	})
 }
 
 // The rate is what plan would state for the reports alone. The first small requests take seconds of these links, and a handshake from each relay
-// half a minute. The closing does not end within the publish_timeout of a minute: see journal/bugs/slow-links-delay-results.md.
+// half a minute. The closing often outlasts the publish_timeout of a minute: see journal/bugs/slow-links-delay-results.md.
 func TestPlannedRateCarriesEveryReport(t *testing.T) {
-	harness.RequireLongTests(t)
 	const plannedMegabitRate = 0.21
 	s := scenario{
 		relayCount: 300, tallyNodeCount: 3, isSmall: true, megabitRate: plannedMegabitRate / degradedFraction, degradedNodeCount: 3,
 		reportGrace: 2 * time.Minute, enrollWindow: time.Minute, endsAfterReports: true,
 	}
-	if confirmedCount := len(runScenario(t, s).confirmationTimes); confirmedCount != s.relayCount {
-		t.Errorf("%d reports are confirmed by the round's expiry, expected %d", confirmedCount, s.relayCount)
-	}
+	runInParallel(t, func() {
+		if confirmedCount := len(runScenario(t, s).confirmationTimes); confirmedCount != s.relayCount {
+			t.Errorf("%d reports are confirmed by the round's expiry, expected %d", confirmedCount, s.relayCount)
+		}
+	})
 }
