@@ -16,13 +16,13 @@ The last two share a cause: every wait before a repetition was a function of the
 **1. A poll carries only what its receiver lacks.** The request names the hash of the latest status, and an answer omits an equal one. Known escrow keys and a known membership are omitted too.
 An idle answer has about 150 bytes. The hash is of the content, so it holds across restarts and reverts, and a new field is part of the status unless `WithStatus` names it.
 
-**2. Every repetition waits for a multiple of the links' measured delay.** The *queue delay* of a peer is how much longer its last two polls have taken than its fastest. It is 0 on an idle path of any length, and after a single pause.
-A node's own is the greatest of its siblings', or the least of all peers', so that no other collector can raise it.
+**2. Every repetition waits for a multiple of the links' measured delay.** The *queue delay* of a peer is how much longer its last two polls have taken than the fastest of its recent ones. It is 0 on an idle path of constant length, and after a single pause.
+A node's own is the greatest of its siblings', or the least of all peers', so that no other collector can raise it. It counts for at most a 160th of the time until an expiry, [so that the waits cost no round](bugs/longer-path-counts-as-full-link.md).
 
 | Repetition | Waits longer by this many queue delays | Bound |
 |---|---|---|
 | The poll of a peer | 4 | Two intervals. The peer counts as reachable for as much longer. |
-| A poll for a reader, a hedged request, an audit's poll | 4 | |
+| A poll for a reader, a hedged request, an audit's poll | 4 | 1 s for a reader |
 | A round's polls of the siblings and keepers, and its next scan | 4, and 8 more for each earlier open round | The poll at the deadline is not delayed. |
 | A register's timeout and backoff, and a scan's hedge | A write counts as 2 more, as on a slow disk | As before |
 | A takeover | 40 | 30 s per earlier node, as before |

@@ -31,7 +31,7 @@ type PeerStatus struct {
 	LastContact, ReachableSince time.Time
 	// ClockOffset is a lower bound of how far the peer's wall clock is ahead of this node's, or if negative behind.
 	ClockOffset time.Duration
-	// QueueDelay is how much longer the recent polls have taken than the fastest one.
+	// QueueDelay is how much longer the recent polls have taken than the fastest of the last few.
 	QueueDelay time.Duration
 	// ReachesNoSibling is that of the latest answer. A node that cannot open connections still answers.
 	IsReachable, ReachesNoSibling bool

@@ -17,3 +17,14 @@ func TestQueueDelayNeedsTwoSlowPolls(t *testing.T) {
 		}
 	}
 }
+
+func TestLongerPathIsNoLastingQueueDelay(t *testing.T) {
+	var meter queueDelayMeter
+	delay := meter.recordPoll(time.Millisecond, 0)
+	for range 4 * baselinePollCount {
+		delay = meter.recordPoll(time.Second, delay)
+	}
+	if delay > time.Millisecond {
+		t.Errorf("the delay is %s, expected at most 1 ms", delay)
+	}
+}

@@ -115,7 +115,8 @@ func (l *Ledger) stepReads(alarm *node.Alarm) {
 		}
 		if !p.isSyncRequested && slices.ContainsFunc(l.reads, needsPoll) && alarm.PollDeadline(alarm.Now.Add(p.nextReadPoll-uptime)) {
 			p.isSyncRequested = true
-			p.nextReadPoll = uptime + max(minReadPollInterval, queueDelayFactor*p.QueueDelay)
+			// A read must have time for its poll.
+			p.nextReadPoll = uptime + min(max(minReadPollInterval, queueDelayFactor*p.QueueDelay), readTimeout/2)
 		}
 	}
 }

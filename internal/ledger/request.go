@@ -245,9 +245,9 @@ func (l *Ledger) measureIdleTime(call *hedgedCall) time.Duration {
 }
 
 // computeHedgeDelay returns hedgeDelay, and more while the latest node answers its polls late.
-func (c *hedgedCall) computeHedgeDelay() time.Duration {
-	if p := c.targets[len(c.targets)-1]; p.sync.LastError == nil {
-		return hedgeDelay + queueDelayFactor*p.QueueDelay
+func (l *Ledger) computeHedgeDelay(call *hedgedCall) time.Duration {
+	if p := call.targets[len(call.targets)-1]; p.sync.LastError == nil {
+		return hedgeDelay + queueDelayFactor*l.limitByExpiries(p.QueueDelay)
 	}
 	return hedgeDelay
 }
@@ -264,7 +264,7 @@ func (l *Ledger) hedgeCalls(alarm *node.Alarm) {
 			}
 			return isDue
 		}
-		if call.isDone || !alarm.PollDeadline(alarm.Now.Add(call.computeHedgeDelay()-l.measureIdleTime(call))) || l.awaitWorkingNode(call, alarm) {
+		if call.isDone || !alarm.PollDeadline(alarm.Now.Add(l.computeHedgeDelay(call)-l.measureIdleTime(call))) || l.awaitWorkingNode(call, alarm) {
 			return call.isDone
 		}
 		if !l.sendToNextNode(call) {

@@ -31,6 +31,7 @@ func (l *Ledger) stepPeers(alarm *node.Alarm) []*protocol.Evidence {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.updatePeers(alarm.Now)
+	l.updateQueueDelay()
 	l.updateRanges()
 	l.stepReads(alarm)
 	timing := l.computeTiming()

@@ -16,7 +16,7 @@ type Timing struct {
 	SyncTimeout time.Duration
 	// RequestTimeout bounds the requests that make a keeper compute or write.
 	RequestTimeout time.Duration
-	// QueueDelay is the time that a poll lately spends in the queues of this node's link and a sibling's.
+	// QueueDelay is the time that a poll lately spends in the queues of this node's link and a sibling's. It falls to 0 before each expiry.
 	QueueDelay time.Duration
 }
 

@@ -160,5 +160,20 @@ func runWithRoundTrip(t *testing.T, roundTrip time.Duration) error {
 
 func TestRoundTripsOfSecondsCostNoRound(t *testing.T) {
 	assert.RequireNoError(t, runWithRoundTrip(t, time.Second))
-	knownissue.ExpectFailure(t, "slow-links-delay-results", runWithRoundTrip(t, 2*time.Second), "is published: false, with 6 confirmed reports")
+	knownissue.ExpectFailure(t, "slow-links-delay-results", runWithRoundTrip(t, 2*time.Second), "is published: false")
+}
+
+// Shortly before the deadline every path becomes longer, which looks like full links. Node 0 of the tally answers its polls, and cannot
+// reach a keeper, so another must take over.
+func TestLongerPathsDoNotDelayATakeoverUntilTheExpiry(t *testing.T) {
+	_, err := runFirstRound(t, []int{3, 1, 1, 1}, func(s *simulator) {
+		s.runFaultStep(s.schedule.RoundDuration+s.schedule.ReportGrace/2-s.now, func() {
+			s.conditions.pathDelay = 250 * time.Millisecond
+			s.conditions.partitions = append(s.conditions.partitions, partition{until: time.Minute, blocks: func(caller, callee *host, _ bool) bool {
+				return caller == s.collectors[0].nodes[0] && callee == s.collectors[1].nodes[0]
+			}})
+		})
+		s.runFaultStep(time.Minute, func() { s.conditions.pathDelay = 0 })
+	})
+	assert.RequireNoError(t, err)
 }

@@ -251,7 +251,7 @@ func (s *standby) pollTakeover(t *Tally, isDue bool, precedes func(slot int) boo
 		isUnpolled := sibling.LastContact.IsZero() && sibling.LastError == nil
 		// A sibling that this run has not polled yet may well be running.
 		if precedes(sibling.Slot) && (isWorking || isUnpolled) {
-			delay += min(max(2*timing.SyncInterval, minTakeoverDelay)+writeTimes[sibling.Slot]+takeoverQueueCount*sibling.QueueDelay, maxTakeoverDelay)
+			delay += min(max(2*timing.SyncInterval, minTakeoverDelay)+writeTimes[sibling.Slot]+takeoverQueueCount*min(sibling.QueueDelay, timing.QueueDelay), maxTakeoverDelay)
 			idleSince = findLatest(idleSince, sibling.LinkBusyAt)
 			progressTimeout += min(writeTimes[sibling.Slot], maxTakeoverDelay)
 		}
