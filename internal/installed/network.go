@@ -4,7 +4,9 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/network"
@@ -30,6 +32,12 @@ func (d Directory) LoadNetwork() (files control.NetworkFiles, err error) {
 		return files, nil
 	}
 	return files, err
+}
+
+// IsStillInstalled is node.Settings.IsStillInstalled. A withdrawal leaves a valid file, so an invalid one withdraws nothing.
+func (d Directory) IsStillInstalled(digest codec.Digest) bool {
+	generations, err := config.LoadNetwork(d.config.Network)
+	return err != nil || slices.ContainsFunc(generations, func(generation *network.Generation) bool { return generation.ComputeDigest() == digest })
 }
 
 // SaveGenerations implements control.Files.

@@ -91,11 +91,13 @@ func listSignable[Content any](files []node.Approved[*Content], base approval.Ve
 }
 
 // MaySignFiles reports whether the node can tell that two files of approvals are not withdrawn. It reads the disk for a file
-// that is not in use. For the first round id of a successor, the same must hold for its installation.
+// that is not in use. If round id belongs to a successor without a certificate, the same must hold for its installation.
 func (l *Ledger) MaySignFiles(approvals node.Settings, id protocol.RoundID, measurementDigest, rosterDigest codec.Digest) bool {
 	mayLackCommand := approvals.ReadCommandState() != node.HasEveryCommand
-	if generation := approvals.Generations.FindByRoundStart(int64(id)); mayLackCommand && generation != approvals.Generations[0] && generation.Start > l.GetProgress().Descriptor {
-		return false
+	if generation := approvals.Generations.FindByRoundStart(int64(id)); generation != approvals.Generations[0] && generation.Start > l.GetProgress().Certificate {
+		if mayLackCommand || approvals.IsStillInstalled != nil && !approvals.IsStillInstalled(generation.ComputeDigest()) {
+			return false
+		}
 	}
 	maySign := func(kind approval.Kind, digest codec.Digest) bool {
 		usage := l.GetUsage(kind)

@@ -29,6 +29,8 @@ type Settings struct {
 	// IsStillApproved, unless it is nil, reads from the disk whether one of the approved files is not withdrawn. A withdrawal's
 	// command can exit before the node has reloaded its settings.
 	IsStillApproved func(approval.Kind, codec.Digest) bool
+	// IsStillInstalled is IsStillApproved for the generation with the given digest.
+	IsStillInstalled func(codec.Digest) bool
 	// Bases has the versions on which those files are approved.
 	Bases map[approval.Kind]approval.Version
 	// Witnesses holds descriptors with those versions.

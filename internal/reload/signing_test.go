@@ -38,6 +38,27 @@ func TestNodeSignsNoWithdrawnFileBeforeItsReload(t *testing.T) {
 	}
 }
 
+func TestNodeSignsNoSuccessorThatIsWithdrawnOnDisk(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Tally, 0)
+	installedtest.ApproveRosters(t, cfg, 13)
+	generations := configtest.NewGenerations()
+	successor := *generations[0]
+	successor.Start, successor.Previous = int64(nodetest.RoundID), generations[0].ComputeDigest()
+	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, append(generations, &successor)))
+	watcher, err := NewWatcher(cfg, configtest.NewKey(0).Public(), slog.New(slog.DiscardHandler), nil)
+	assert.RequireNoError(t, err)
+	env, _ := nodetest.NewEnvironment(configtest.NewKey(0), nodetest.NewStore(), nil, nodetest.RoundID.Time())
+	env.GetSettings = watcher.GetSettings
+	l := ledger.Open(env)
+	approvals := l.GetApprovals()
+	for _, expected := range []bool{true, false} {
+		if maySign := l.MaySignFiles(approvals, nodetest.RoundID, approvals.Measurements[0].Digest, approvals.Rosters[0].Digest); maySign != expected {
+			t.Errorf("signing the successor's round is %t, expected %t", maySign, expected)
+		}
+		assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, generations))
+	}
+}
+
 func TestNodeStartsWithAnEditWhileACommandHoldsTheLock(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	installedtest.ApproveRosters(t, cfg, 13)

@@ -77,7 +77,7 @@ func NewWatcher(cfg *config.Config, key identity.PublicKey, logger *slog.Logger,
 	}
 	// Several nodes can share preloaded.
 	settings = new(*settings)
-	settings.IsStillApproved = w.directory.IsStillApproved
+	settings.IsStillApproved, settings.IsStillInstalled = w.directory.IsStillApproved, w.directory.IsStillInstalled
 	w.current.Store(settings)
 	return w, installed.CheckGenerations(cfg, settings.Generations, key)
 }
@@ -193,7 +193,7 @@ func (w *Watcher) loadChecked() (*node.Settings, error) {
 	previous := w.current.Load()
 	settings.AwaitsSiblings = awaitsSiblings
 	settings.GetCommandState = w.getCommandState
-	settings.IsStillApproved = w.directory.IsStillApproved
+	settings.IsStillApproved, settings.IsStillInstalled = w.directory.IsStillApproved, w.directory.IsStillInstalled
 	// Rounds still refer to the previous copy of a roster.
 	for index, approved := range settings.Rosters {
 		settings.Rosters[index].Content = cmp.Or(node.FindApproved(previous.Rosters, approved.Digest), approved.Content)

@@ -95,6 +95,9 @@ func (h *host) reloadSettings(awaitsSiblings bool) {
 			}
 			return node.MayLackCommand
 		}
+		settings.IsStillInstalled = func(digest codec.Digest) bool {
+			return slices.ContainsFunc(h.files.network.Generations, func(g *network.Generation) bool { return g.ComputeDigest() == digest })
+		}
 		settings.IsStillApproved = func(kind approval.Kind, digest codec.Digest) bool {
 			return slices.Contains(h.files.approvals[kind].ListSignable(), digest)
 		}
