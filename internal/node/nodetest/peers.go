@@ -2,6 +2,7 @@ package nodetest
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
@@ -183,20 +184,21 @@ func (p *Peers) BuildProposal(round *protocol.Round, contributions []*Contributi
 			sum.Add(report)
 		}
 	}
-	p.SignWithConsents(round, proposal, 1<<RelayCount-1)
+	p.SignWithConsents(round, proposal, math.MaxUint64)
 	return proposal
 }
 
-// SignWithConsents signs proposal, and attaches the consent of each relay that has a bit in relayBits.
+// SignWithConsents signs proposal, and attaches the consent of each relay that has a bit in relayBits, modulo 64.
 func (p *Peers) SignWithConsents(round *protocol.Round, proposal *protocol.Proposal, relayBits uint64) {
 	commitment := round.ComputeCommitment(p.GetTallyKey(), proposal)
 	consents := protocol.Consents{}
-	for index := range RelayCount {
-		if relayBits>>index&1 != 0 {
+	relayCount := max(len(proposal.Inclusions), RelayCount)
+	for index := range relayCount {
+		if relayBits>>(index%64)&1 != 0 {
 			consents[index] = protocol.SignConsent(GetRelayKey(index), round.ID, commitment)
 		}
 	}
-	round.AttachConsents(p.GetTallyKey(), proposal, consents.Encode(nil, RelayCount))
+	round.AttachConsents(p.GetTallyKey(), proposal, consents.Encode(nil, relayCount))
 	round.SignProposal(p.GetTallyKey(), proposal)
 }
 
