@@ -151,6 +151,10 @@ func (l *Ledger) requestEvidence(p *peer, slot *fetch, id protocol.RoundID, timi
 		// An answer that changes nothing will not improve until the peer's inventory does.
 		if err == nil && l.getInventory(id) == local && p.inventories[id] == remote {
 			p.removePending(id)
+			if remote.HasResult() && !local.HasResult() {
+				// The peer may just have found that it has lost the result. Only its next answer says what it still witnesses.
+				p.latestAnswer = p.fetchedAnswer
+			}
 			if l.findEntry(id) == nil && remote.HasResult() {
 				p.unfetched = limitRanges(p.unfetched.Union(getPeriod(remote.Times)))
 			}

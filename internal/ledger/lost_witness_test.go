@@ -21,6 +21,9 @@ func TestNodeThatHasLostAResultIsNoWitnessOfAnAbort(t *testing.T) {
 				c.t.Fatal("ReadResult succeeds without the file")
 			}
 		},
+		"result that a peer's fetch reads first": func(c *cluster, n *clusterNode) {
+			assert.RequireNoError(c.t, n.store.Remove(ledger.ResultDirectory+"/"+roundID.String()))
+		},
 		"record of a restarted node": func(c *cluster, n *clusterNode) {
 			assert.RequireNoError(c.t, n.store.Remove(ledger.RecordDirectory+"/"+roundID.String()))
 			c.startNode(c.peers.Generations[0].Keepers[0], 0, n.settings, n.store)
@@ -45,11 +48,11 @@ func TestNodeThatHasLostAResultIsNoWitnessOfAnAbort(t *testing.T) {
 					c.startNode(collector, 0, c.peers.BuildSettings(), oldStores[collector.Address])
 				}
 			}
-			assert.RequireNoError(t, c.findNode("keeper-0/0").Merge(&protocol.Evidence{Round: roundID, Descriptor: &published.Round.Signed}))
 			for range 100 {
+				assert.RequireNoError(t, c.findNode("keeper-0/0").Merge(&protocol.Evidence{Round: roundID, Descriptor: &published.Round.Signed}))
 				c.runFor(100 * time.Millisecond)
 				for _, n := range c.nodes {
-					if n.GetHistoryOf(n.Get(roundID)).IsWitnessed {
+					if entry := n.Get(roundID); entry != nil && !entry.Inventory.HasResult() && n.GetHistoryOf(entry).IsWitnessed {
 						t.Fatalf("%s has a witness that the published round has no result", n.address)
 					}
 				}

@@ -8,6 +8,8 @@
 
 **Fix.** A node is a witness only since it last dropped a round. The file calls no stored round's period complete.
 
+That was incomplete, as an independent model showed on real processes. If a peer's fetch was the first read of the corrupt file, the answer that had announced the result still counted as a witness there. Such a fetch now voids that answer.
+
 **Cost.** A corrupt result costs a node what a restart does: a round that expires just then can be `unknown`, unless another collector is a witness.
 
 **Test.** `TestNodeThatHasLostAResultIsNoWitnessOfAnAbort`.
