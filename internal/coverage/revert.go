@@ -132,7 +132,7 @@ func (t *Tracker) CompareUptime(sentAt, collectorTime int64, incarnation uint64,
 // computeTimeGain returns the least that collectorTime has gained on the uptime since the boot's last reading. It returns 0 if
 // that may be stale, or precedes IdleUntil.
 func (t *Tracker) computeTimeGain(collectorTime int64) int64 {
-	if len(t.rounds) == 0 || !t.Timeline.HasReading() || t.VouchedBoot != t.Timeline.GetNow().Boot {
+	if len(t.rounds) == 0 || !t.Timeline.HasReading() || t.SustainedBoot != t.Timeline.GetNow().Boot {
 		return 0
 	}
 	if _, highest := t.Timeline.computeSustainedRange(t.rounds[0].MaxStaleTime); highest == Unbounded {

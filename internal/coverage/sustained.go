@@ -52,7 +52,6 @@ func (t *Tracker) DiscardStaleReading(sentAt, collectorTime int64) bool {
 
 // ApplySustainedReadings follows AddReading, unless the tally has said that its time may be stale.
 func (t *Tracker) ApplySustainedReadings() {
-	t.VouchedBoot = t.Timeline.GetNow().Boot
 	for _, round := range t.rounds {
 		if !round.HasEnded {
 			t.applySustainedRange(round)
@@ -64,6 +63,9 @@ func (t *Tracker) ApplySustainedReadings() {
 func (t *Tracker) applySustainedRange(round *Round) {
 	now := t.Timeline.GetNow()
 	lowest, highest := t.Timeline.computeSustainedRange(round.MaxStaleTime)
+	if highest < Unbounded {
+		t.SustainedBoot = now.Boot
+	}
 	starts := []*anchor{round.Opening}
 	for _, source := range round.Sources {
 		if source.StartCut.Heartbeat.exists() {

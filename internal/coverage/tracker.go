@@ -93,8 +93,8 @@ type Tracker struct {
 	SuspendedUntil int64          `cbor:"suspended_until,omitempty"`
 	// IdleUntil is the latest start of the relay after a stop at which no source was running.
 	IdleUntil Instant `cbor:"idle_until"`
-	// VouchedBoot is the latest boot with a reading that recent votes have confirmed. In any other, all readings may be stale.
-	VouchedBoot string `cbor:"vouched_boot,omitempty"`
+	// SustainedBoot is the latest boot with a sustained reading. In any other, all readings may be stale.
+	SustainedBoot string `cbor:"sustained_boot,omitempty"`
 
 	// RunningSince is the uptime since which the relay has not been stopped or paused.
 	RunningSince int64 `cbor:"-"`

@@ -148,9 +148,11 @@ func TestOutageThatCannotBeARevertKeepsTheRound(t *testing.T) {
 			f.tally.nodes[0].restart()
 		}, []int64{60}},
 		"reboot among times that may be stale, and a restart of the tally": {func(f *fixture, d *daemon) {
-			f.advanceTo(5)
-			f.tally.timeOffset, f.tally.news.MayBeStale = -8*time.Second, true
+			f.advanceTo(10)
+			f.tally.timeOffset = -8 * time.Second
 			f.reboot(d, 10, 10, 0)
+			f.advanceTo(12)
+			f.tally.news.MayBeStale = true
 			f.advanceTo(40)
 			f.tally.timeOffset, f.tally.news.MayBeStale = 0, false
 			f.tally.nodes[0].restart()
