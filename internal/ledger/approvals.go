@@ -95,7 +95,9 @@ func listSignable[Content any](files []node.Approved[*Content], base approval.Ve
 func (l *Ledger) MaySignFiles(approvals node.Settings, id protocol.RoundID, measurementDigest, rosterDigest codec.Digest) bool {
 	mayLackCommand := approvals.ReadCommandState() != node.HasEveryCommand
 	if generation := approvals.Generations.FindByRoundStart(int64(id)); generation != approvals.Generations[0] && generation.Start > l.GetProgress().Certificate {
-		if mayLackCommand || approvals.IsStillInstalled != nil && !approvals.IsStillInstalled(generation.ComputeDigest()) {
+		// A committed successor cannot be withdrawn, so it waits for no collector that stays unreachable.
+		isExempt := approvals.ReadCommandState() == node.WithholdsChanges && l.GetEndorsedGenerations().IsCommitted(slices.Index(approvals.Generations, generation))
+		if mayLackCommand && !isExempt || approvals.IsStillInstalled != nil && !approvals.IsStillInstalled(generation.ComputeDigest()) {
 			return false
 		}
 	}

@@ -269,6 +269,21 @@ func TestRoundsGoOnWhileAKeeperCannotAskForItsCommands(t *testing.T) {
 	})
 }
 
+func TestCommittedSuccessorRunsWhileAKeeperCannotAskForItsCommands(t *testing.T) {
+	runProcedure(t, 0, func(o *operator) {
+		o.waitForPublication()
+		o.hasFaults = true
+		o.moveBySuccessor(o.collectors[2])
+		o.Sleep(3 * control.PollInterval)
+		h := o.collectors[1].nodes[0]
+		h.stop(time.Second, false)
+		o.addPartition(10*o.schedule.RoundDuration, func(caller, callee *host, _ bool) bool { return caller == h && callee.role == tallyRole })
+		if !o.waitForPublication() {
+			t.Error("the successor has no result")
+		}
+	})
+}
+
 // A copy of the keeper that has never started installs the unchanged network file.
 func TestCommandAtATrialRestoreDropsNoApprovalOfTheRealNode(t *testing.T) {
 	runProcedure(t, 0, func(o *operator) {

@@ -8,6 +8,6 @@
 
 **Wrong guess.** That a descriptor needs the same links. It needs only the tally's calls to the keepers.
 
-**Fix.** After one sync timeout the node offers only the files in use, and `status` says why, with the last error. Only a successor's own first round waits. The request has the sync timeout.
+**Fix.** After one sync timeout the node offers only the files in use, and `status` says why, with the last error. Only the first rounds of a successor that is not committed wait longer. The request has the sync timeout.
 
-**Test.** `TestRoundsGoOnWhileAKeeperCannotAskForItsCommands`.
+**Tests.** `TestRoundsGoOnWhileAKeeperCannotAskForItsCommands` and `TestCommittedSuccessorRunsWhileAKeeperCannotAskForItsCommands`.
