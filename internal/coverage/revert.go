@@ -111,7 +111,7 @@ func (r *Round) suspectRevert() {
 func (t *Tracker) CompareUptime(sentAt, collectorTime int64, incarnation uint64, nodeUptime int64) {
 	now := t.Timeline.GetNow()
 	offset := uptimeOffset{Incarnation: incarnation, Instant: now, Highest: nodeUptime - sentAt}
-	gain := t.computeTimeGain(collectorTime)
+	gain := t.computeTimeGain(collectorTime, nodeUptime)
 	t.UptimeOffsets = slices.DeleteFunc(t.UptimeOffsets, func(other uptimeOffset) bool { return other.Instant.Boot != now.Boot })
 	if index := slices.IndexFunc(t.UptimeOffsets, func(other uptimeOffset) bool { return other.Incarnation == incarnation }); index >= 0 {
 		earlier := t.UptimeOffsets[index]
@@ -131,7 +131,7 @@ func (t *Tracker) CompareUptime(sentAt, collectorTime int64, incarnation uint64,
 
 // computeTimeGain returns the least that collectorTime has gained on the uptime since the boot's last reading. It returns 0 if
 // that may be stale, or precedes IdleUntil.
-func (t *Tracker) computeTimeGain(collectorTime int64) int64 {
+func (t *Tracker) computeTimeGain(collectorTime, nodeUptime int64) int64 {
 	if len(t.rounds) == 0 || !t.Timeline.HasReading() || t.SustainedBoot != t.Timeline.GetNow().Boot {
 		return 0
 	}
@@ -139,10 +139,15 @@ func (t *Tracker) computeTimeGain(collectorTime int64) int64 {
 		return 0
 	}
 	now, readings := t.Timeline.GetNow(), t.Timeline.getBoot().Readings
-	lastSentAt := readings[len(readings)-1].SentAt
-	if t.IdleUntil.Boot == now.Boot && lastSentAt < t.IdleUntil.Uptime {
+	last := readings[len(readings)-1]
+	if t.IdleUntil.Boot == now.Boot && last.SentAt < t.IdleUntil.Uptime {
 		return 0
 	}
 	_, highest := t.Timeline.estimateTime(now)
-	return collectorTime - highest - (now.Uptime-lastSentAt)/driftDivisor
+	gain := collectorTime - highest - (now.Uptime-last.SentAt)/driftDivisor
+	// The collectors can restart with another time, which must not exclude every relay. The wall clock must then show the gain too.
+	if nodeUptime < collectorTime-last.Time {
+		return min(gain, t.Timeline.computeWallGain(now, t.Timeline.WallTime))
+	}
+	return gain
 }

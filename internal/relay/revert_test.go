@@ -24,6 +24,13 @@ func runRevertScenarios(t *testing.T, scenarios map[string]scenario) {
 	}
 }
 
+// restartTally begins the node's uptime anew.
+func (f *fixture) restartTally() {
+	node := f.tally.nodes[0]
+	node.restart()
+	node.uptimeOffset -= time.Duration(node.readUptime(f.now)) * time.Millisecond
+}
+
 func TestRevertWithAdvancingClocksCostsTheRound(t *testing.T) {
 	runRevertScenarios(t, map[string]scenario{
 		"10 s":             {func(f *fixture, _ *daemon) { f.pauseMachine(20, 30) }, []int64{noReport, 60}},
@@ -70,7 +77,7 @@ func TestRevertWithRevertedClocksCostsTheRound(t *testing.T) {
 			f.announceRounds()
 			f.freezeMachine(20, 30)
 			f.stepClock(10 * time.Second)
-			f.tally.nodes[0].restart()
+			f.restartTally()
 		}, []int64{noReport, 60}},
 		"beside a stopped relay": {func(f *fixture, _ *daemon) {
 			f.stopRelayBetween(15, 35, func() { f.freezeMachine(20, 30); f.stepClock(10 * time.Second) })
@@ -145,7 +152,7 @@ func TestOutageThatCannotBeARevertKeepsTheRound(t *testing.T) {
 			f.tally.timeOffset, f.tally.nodes[0].uptimeOffset = -10*time.Second, -10*time.Second
 			f.announceRounds()
 			f.tally.timeOffset = 0
-			f.tally.nodes[0].restart()
+			f.restartTally()
 		}, []int64{60}},
 		"reboot among times that may be stale, and a restart of the tally": {func(f *fixture, d *daemon) {
 			f.advanceTo(10)
@@ -155,9 +162,16 @@ func TestOutageThatCannotBeARevertKeepsTheRound(t *testing.T) {
 			f.tally.news.MayBeStale = true
 			f.advanceTo(40)
 			f.tally.timeOffset, f.tally.news.MayBeStale = 0, false
-			f.tally.nodes[0].restart()
+			f.restartTally()
 		}, []int64{60}},
-		"restart of the tally": {func(f *fixture, _ *daemon) { f.advanceTo(20); f.tally.nodes[0].restart() }, []int64{60}},
+		"restart of the collectors with clocks that are ahead": {func(f *fixture, _ *daemon) {
+			f.advanceTo(5)
+			f.announceRounds()
+			f.advanceTo(20)
+			f.tally.timeOffset = 7 * time.Second
+			f.restartTally()
+		}, []int64{53}},
+		"restart of the tally": {func(f *fixture, _ *daemon) { f.advanceTo(20); f.restartTally() }, []int64{60}},
 	})
 }
 
@@ -189,6 +203,22 @@ func TestRevertBeforeARebootWithoutTheTally(t *testing.T) {
 	f.freezeMachine(20, 30)
 	f.reboot(d, 35, 35, 10*time.Second)
 	f.isCutOff = false
+	f.expectMissedRevert(t)
+}
+
+// The lost execution has had 10 events. The wall clock is set only after the restarted tally's first answer.
+func TestRevertBeforeARestartOfTheTally(t *testing.T) {
+	f := newFixture(t, oneSource).setAllowance(25 * time.Second)
+	f.startDaemon()
+	f.advanceTo(5)
+	f.announceRounds()
+	f.freezeMachine(20, 30)
+	f.restartTally()
+	f.stepClockAt(35, 10*time.Second)
+	f.expectMissedRevert(t)
+}
+
+func (f *fixture) expectMissedRevert(t *testing.T) {
 	f.advanceTo(69)
 	var violation error
 	if report := f.readReport(0); report.IsAllocated() && report.GetCounters()[0] != 60 {

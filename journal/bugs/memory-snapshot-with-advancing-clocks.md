@@ -14,13 +14,13 @@
 
 **A wrong guess.** I expected a relay to return to its preferred node before its report, and so compared only two answers of one node. In 3 of 16 simulated schedules the revert broke the connection, and the relay reported at another node. A node's first answer is now compared by the collectors' time, unless the previous reading may have been stale.
 
-**A regression**, found by an independent model: a machine that was suspended while its daemon and relay were stopped, as the manual advises, was excluded too. The comparison now begins anew after a stop at which no source was running. The relay must have had each last heartbeat by then, so a log's follower must stop before it. Exempting every stop would spare that, and miss the revert of a daemon beside a stopped relay. The same model showed that a boot with only stale readings took the right time of a restarted tally for a suspension. The time is now compared only in a boot that has had a sustained one. Requiring only recent votes failed, since the first answers after a pause have those.
+**A regression**, found by an independent model: a machine that was suspended while its daemon and relay were stopped, as the manual advises, was excluded too. The comparison now begins anew after a stop at which no source was running. The relay must have had each last heartbeat by then, so a log's follower must stop before it. Exempting every stop would spare that, and miss the revert of a daemon beside a stopped relay. The same model showed that a boot with only stale readings took the right time of a restarted tally for a suspension. The time is now compared only in a boot that has had a sustained one. Requiring only recent votes failed, since the first answers after a pause have those. It also saw every relay excluded when all collectors restarted with clocks 7 s ahead. After a node's restart, the relay's wall clock must now have gained as much.
 
 **Cost.**
 
 - A machine that is paused or suspended for over 5 s loses its round, where it could have 14 minutes. So does a relay without sources that is stopped by a signal, or whose stop waits that long for a stalled disk, and a relay that is down while its daemon stalls.
 - A suspension costs each round since the tally's last answer, which as shipped is 216 s old.
-- If the collectors' time steps forward by over 5 s while a relay turns to another node or run of the tally, that relay is excluded. Such a step takes wrong clocks at most collectors.
+- If the collectors' time steps forward by over 5 s while a relay turns to another running node of the tally, that relay is excluded. Such a step takes wrong clocks at most collectors.
 - Up to 30 bytes in each of the tally's answers.
 
 Rounds with a `max_source_gap` of up to 4 s, which is the default for up to 400 s, had a lower limit already.
