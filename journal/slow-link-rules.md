@@ -28,13 +28,14 @@ A node's own is the greatest of its siblings', or the least of all peers', so th
 | A takeover | 40 | 30 s per earlier node, as before |
 | A relay's turn to another node | 8, announced as `BurstDelay` | A quarter of the grace period, as before |
 
-## Four smaller faults
+## Five smaller faults
 
 | Fault | Fix |
 |---|---|
 | A draft went to a keeper while a proposal was in transfer to it. | The description waits, until half of its enroll window has passed. |
 | After a slow period the window of grants stayed at one upload for 10 s, so slow relays used a seventh of the recovered link, and two missed the deadline. | A sample of twice the burst's peak restores the initial window. |
 | The least trial of the window was one upload more on a short path, but 15 descriptors. A long queue of descriptors also ran into the closing. | It follows the round trip. Such a queue pauses from the first scan until half a grace period after the deadline. |
+| With fewer than 128 waiting relays, each burst began with the window of the fastest so far. | A burst with a queue of 6 s replaces that rate. |
 | Near an expiry every relay probes ever faster, so that a hung node cannot withhold its consent. That took 60% of the link from the closing. | The status says when a keeper has voted, and the probes end. |
 
 ## What each gains
@@ -63,4 +64,4 @@ Single runs on shared cores. The sweep's row counts from the scheduled deadline,
 - Two polls take as long as the first takeover's delay. So a load that begins on an idle link can still get a second coordinator.
 - In a short schedule on a full link, a closing can delay the next descriptors beyond their round's start.
 
-**Tests.** `TestPollsCarryOnlyChanges`, `TestPollsCarryOnlyNewEscrowKeys`, `TestQueueDelayNeedsTwoSlowPolls`, `TestProposalPrecedesPollsAtASlowKeeper`, `TestFullLinksDelayATakeover`, `TestWindowRegrowsOnceTheLinkIsFaster`, `TestTrialAddsFewSmallTransfersOnALongPath` and `TestRelayProbesTheOnlyNodeWhileARoundIsOverdue`.
+**Tests.** `TestQuarterOfThePlannedRateCarriesASmallRound` on real TCP, `TestBurstsAfterTheLinkHasSlowedBeginWithASmallWindow`, `TestPollsCarryOnlyChanges`, `TestPollsCarryOnlyNewEscrowKeys`, `TestQueueDelayNeedsTwoSlowPolls`, `TestProposalPrecedesPollsAtASlowKeeper`, `TestFullLinksDelayATakeover`, `TestWindowRegrowsOnceTheLinkIsFaster`, `TestTrialAddsFewSmallTransfersOnALongPath` and `TestRelayProbesTheOnlyNodeWhileARoundIsOverdue`.

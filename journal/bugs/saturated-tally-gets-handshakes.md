@@ -30,6 +30,7 @@ So the throughput no longer falls to zero, but a round can still be lost that th
 | Option | Why it is not built |
 |---|---|
 | A longer first timeout in every schedule | Most of a short grace period would pass before a failover. |
+| Close only one connection before the backoff, instead of two | Until its second timeout, a relay cannot tell a saturated node from two dead streams of a proxy, and those would then cost it the round. |
 | Defer handshakes while requests are queued, with a reserved share | They would hold their slots, which the node takes for a flood. The scheduler's own order needs no threshold. |
 
 **Cost.** While a node is saturated, new connections wait longer, also those of collectors. After a slow probe, a relay keeps a dead connection for longer, at most for the call's timeout.
