@@ -14,4 +14,4 @@
 | Both they and `max_colluding_fraction` are ignored | Fails | Not run |
 | No roster is followed | Fails | Fails |
 
-The same model wrote the fix and planted these faults. Unit tests cover each single limit.
+The same model wrote the fix and planted these faults. Another made `ListExcesses` return nothing, and the present scenario failed. Unit tests cover each single limit.

@@ -13,4 +13,4 @@ A command without `--batch-id` or `--batch-id-file` now confirms nothing after a
 
 **Cost.** A signal between the commit and the outcome, which are normally milliseconds apart, costs the round unless the batch is repeated with its ID.
 
-**Tests.** `TestSignalBeforeTheOutcomeLeavesTheBatchUnconfirmed`. `TestSignalAfterTheCommitLeavesTheStatus0` now passes `--batch-id-file`, with which the exit is the same.
+**Tests.** `TestSignalBeforeTheOutcomeLeavesTheBatchUnconfirmed`. `TestSignalAfterTheCommitLeavesTheStatus0` now passes `--batch-id-file`, with which the exit is the same. Another model restored the default actions 1 ms before the exit, and it failed.
