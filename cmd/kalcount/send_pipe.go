@@ -52,7 +52,8 @@ func (p *daemonPipe) getTime() time.Time {
 	return p.readAt
 }
 
-// hasOldBacklog reports whether the pipe has data, and was created or last read over maxBacklogAge ago.
+// hasOldBacklog reports whether the pipe has data, and was created or last read over maxBacklogAge ago. A splice
+// does not count as a read, so the age can be too high, and never too low.
 func (p *daemonPipe) hasOldBacklog() bool {
 	var status unix.Stat_t
 	if pollInput(p.descriptor, 0)&unix.POLLIN == 0 {

@@ -16,6 +16,7 @@ A sandbox that forbids the last two gets `read`, and so the old totals.
 - Reading the terminal at fixed times, to hide the number of wake-ups. The daemon would block at each burst, and its writes would tear more often.
 
 **Cost.** A pipe per read. `send` took 2 million events from `cat` in 3.0 to 3.2 s through a terminal, against 3.0 to 3.3 s, and in 0.28 to 0.30 s through a pipe, against 0.20 to 0.27 s. Those are three runs each, without a relay.
+`splice` does not set the access time of a FIFO, so a `send` that replaces another within 0.5 s now takes any data in it for an old backlog. That can cost a round which has just ended, and moves no event.
 
 ## The limit
 
