@@ -1,9 +1,11 @@
 package relay_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // The relay has no descriptor of the first round, and reaches the tally 2 s after its end.
@@ -55,4 +57,21 @@ func TestRunSendsNoNoticeForARoundThatItHasReported(t *testing.T) {
 	if f.tally.conflicts[roundID] {
 		t.Error("the relay has disputed its own report")
 	}
+}
+
+// No other run has enrolled. The tally lists each relay with a notice as a conflict.
+func TestRelayThatIsOnlyCutOffForARound(t *testing.T) {
+	f := newFixture(t, oneSource)
+	f.isCutOff = true
+	f.startDaemon()
+	f.advanceTo(62)
+	f.tally.news.Rounds = []protocol.RoundStatus{{Round: roundID, End: startSecond + 60}}
+	f.tally.announce(f.rounds[1].Signed)
+	f.isCutOff = false
+	f.advanceTo(69)
+	var violation error
+	if f.tally.conflicts[roundID] && len(f.tally.chains[roundID]) == 0 {
+		violation = errors.New("the tally has a conflict without an enrollment")
+	}
+	knownissue.ExpectFailure(t, "cut-off-relay-is-named-conflict", violation, "a conflict without an enrollment")
 }

@@ -226,3 +226,32 @@ func (f *fixture) expectMissedRevert(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "revert-before-a-reboot", violation, "has 50 of 60 events")
 }
+
+// The relay stops before the follower has delivered the daemon's last heartbeat.
+func TestSuspensionAfterAStopWithoutTheFollower(t *testing.T) {
+	f := newFixture(t, oneSource).setAllowance(25 * time.Second)
+	d := f.startDaemon()
+	f.advanceTo(20)
+	d.disconnect()
+	d.stop()
+	f.stopRelay()
+	f.freezeMachine(20, 30)
+	f.stepClock(10 * time.Second)
+	f.startRelay()
+	d.isDisconnected = false
+	f.advanceTo(31)
+	f.startDaemon()
+	f.advanceTo(69)
+	knownissue.ExpectFailure(t, "clean-stop-passes-for-revert", f.checkReported(), "stalled, suspended or reverted")
+}
+
+// The relay has no Step from the signal until its disk answers.
+func TestSlowStopOfARelayWithoutSources(t *testing.T) {
+	f := newFixture(t, batchOnly).setAllowance(25 * time.Second)
+	f.advanceTo(1)
+	f.sendBatch(3)
+	f.pauseRelay(func() { f.advanceTo(11) })
+	f.restartCleanly()
+	f.advanceTo(69)
+	knownissue.ExpectFailure(t, "clean-stop-passes-for-revert", f.checkReported(), "stalled, suspended or reverted")
+}
