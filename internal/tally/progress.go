@@ -263,7 +263,7 @@ func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest)
 	response.Residues, response.ResidueCursor = c.listResidues(request.ResidueCursor)
 	response.ServiceStart = t.computeServiceStartMillis(c)
 	response.LastDelay = max(c.getLastDelay().UnixMilli(), 0)
-	response.HasSlowWrite = c.hasSlowWrite()
+	response.HasSlowWrite = t.hasSlowWrite(c)
 	// A node that is cut off from the keepers is itself the outage, and its relays turn to another.
 	if _, isConnected := t.findConnectedSince(c.round.Network); isConnected {
 		response.LastKeeperOutage = max(c.getLastKeeperOutage().UnixMilli(), 0)

@@ -16,6 +16,29 @@ type stallingStore struct {
 	// duringWrite runs once, in the next write of a file whose name begins with prefix.
 	duringWrite func()
 	prefix      string
+	// duringAppend is duringWrite for the next append to a log of enrollments.
+	duringAppend func()
+}
+
+type stallingLog struct {
+	node.Log
+	store *stallingStore
+}
+
+func (s *stallingStore) OpenLog(name string, visit func(int64, []byte)) (node.Log, error) {
+	log, err := s.Store.OpenLog(name, visit)
+	if strings.HasPrefix(name, "enrollments/") {
+		log = stallingLog{log, s}
+	}
+	return log, err
+}
+
+func (l stallingLog) Append(records [][]byte) ([]int64, error) {
+	if run := l.store.duringAppend; run != nil {
+		l.store.duringAppend = nil
+		run()
+	}
+	return l.Log.Append(records)
 }
 
 func (s *stallingStore) Write(name string, data []byte) error {

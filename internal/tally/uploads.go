@@ -82,13 +82,17 @@ func (t *Tally) stepUploads(c *collection, now time.Time) {
 	c.expectsReports.Store(t.isAwaitingUploads(c, now))
 	t.uploads.SetPaused(protocol.UploadClass{Round: c.round.ID}, c.areKeepersBehind())
 	c.recordAdvance(t.uploads.CountPartialUploads(reports), now)
-	if hasQueue := c.isAdvancing(now) && t.uploads.IsDelaying(c.round.ID); hasQueue || c.hasSlowWrite() {
+	if hasQueue := c.isAdvancing(now) && t.uploads.IsDelaying(c.round.ID); hasQueue || t.hasSlowWrite(c) {
 		c.recordDelay(now)
 	}
 }
 
 // hasSlowWrite reports whether a seal has waited for this node's log, or a report for its commit, for longer than maxPromptWait.
-func (c *collection) hasSlowWrite() bool {
+// A node whose disk has stalled counts as down instead, and its relays leave it.
+func (t *Tally) hasSlowWrite(c *collection) bool {
+	if _, isStalled := t.outages.findStorageStall(); isStalled {
+		return false
+	}
 	return slices.ContainsFunc(c.shards, func(s *shard) bool { return s != nil && s.isCommitSlow() }) ||
 		c.env.Now().After(c.round.Times.GetEndTime()) && c.hasUnstoredEnrollmentBefore(c.env.GetUptime()-maxPromptWait)
 }

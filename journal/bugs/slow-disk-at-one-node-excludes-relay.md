@@ -10,6 +10,8 @@
 
 **Fix.** A seal that waits for the log counts like a report that waits for its commit. A node's answer says whether it has either, and the others take that to last until its next answer, or until it is unreachable.
 
+**A regression,** found by an independent model, testing the fix: a hung disk left an enrollment unstored for ever, and so held the round until just before its expiry. A node whose disk has stalled now counts only as down.
+
 **Cost.** Such a delay can outlast its cause by one sync interval. The four rounds of the finder's scenario include every relay in 3 of 3 runs, and the first comes 20 to 28 s after its scheduled deadline instead of 11.
 
-**Tests.** `TestSlowCommitAtASiblingMovesTheDeadlineUntilItsNextAnswer`, `TestSealThatWaitsForASlowDiskMovesTheDeadline`.
+**Tests.** `TestSlowCommitAtASiblingMovesTheDeadlineUntilItsNextAnswer`, `TestSealThatWaitsForASlowDiskMovesTheDeadline`, `TestHungDiskAtASiblingMovesTheDeadlineOnlyAsAFailure`.
