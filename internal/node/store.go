@@ -16,8 +16,8 @@ var ErrCorrupt = errors.New("stored data is corrupt")
 type Store interface {
 	// Read returns what Write or Update stored, or an error that wraps fs.ErrNotExist or ErrCorrupt.
 	Read(name string) ([]byte, error)
-	// ReadPart is Read for a file of Write, but returns only up to maxSize bytes from offset on, and the size of all. Only a call
-	// with the offset 0 checks the file, without holding the rest in memory.
+	// ReadPart is Read for a file of Write, but returns only up to maxSize bytes from offset on, and the size of all. It checks
+	// the whole file, without holding the rest in memory.
 	ReadPart(name string, offset, maxSize int) (data []byte, totalSize int, _ error)
 	// Write replaces a file atomically and durably.
 	Write(name string, data []byte) error

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -41,16 +42,12 @@ func readRecordPart(file *os.File, offset, maxSize int) (data []byte, totalSize 
 		return nil, 0, fmt.Errorf("%w: the header does not match the size of %d bytes, the offset %d or the version", node.ErrCorrupt, info.Size(), offset)
 	}
 	data = make([]byte, min(maxSize, totalSize-offset))
-	if _, err := file.ReadAt(data, int64(RecordHeaderSize+offset)); err != nil {
-		return nil, 0, err
-	}
-	if offset > 0 {
-		return data, totalSize, nil
-	}
 	checksum := crc32.New(getChecksumTable())
 	checksum.Write(header[lengthOffset:])
-	checksum.Write(data)
-	if _, err := io.Copy(checksum, io.NewSectionReader(file, int64(RecordHeaderSize+len(data)), int64(totalSize-len(data)))); err != nil {
+	_, prefixErr := io.CopyN(checksum, file, int64(offset))
+	_, dataErr := io.ReadFull(io.TeeReader(file, checksum), data)
+	_, suffixErr := io.Copy(checksum, file)
+	if err := cmp.Or(prefixErr, dataErr, suffixErr); err != nil {
 		return nil, 0, err
 	}
 	if checksum.Sum32() != binary.LittleEndian.Uint32(header) {

@@ -13,7 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
-func TestPartsGiveTheFileAndTheFirstShowsAnyCorruption(t *testing.T) {
+func TestPartsGiveTheFileAndEachShowsAnyCorruption(t *testing.T) {
 	const partSize = 7
 	directory := t.TempDir()
 	store, err := storage.Open(directory)
@@ -37,8 +37,10 @@ func TestPartsGiveTheFileAndTheFirstShowsAnyCorruption(t *testing.T) {
 		flipped[index] ^= 1
 		for _, content := range [][]byte{flipped, intact[:index]} {
 			assert.RequireNoError(t, os.WriteFile(filepath.Join(directory, "file"), content, 0o600))
-			if _, _, err := store.ReadPart("file", 0, partSize); !errors.Is(err, node.ErrCorrupt) {
-				t.Errorf("the content %q gives the error %v, expected ErrCorrupt", content, err)
+			for offset := 0; offset < len(expected); offset += partSize {
+				if _, _, err := store.ReadPart("file", offset, partSize); !errors.Is(err, node.ErrCorrupt) {
+					t.Fatalf("the content %q gives the error %v at offset %d, expected ErrCorrupt", content, err, offset)
+				}
 			}
 		}
 	}

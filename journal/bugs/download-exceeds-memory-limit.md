@@ -14,6 +14,6 @@ The same page now raises the peak by 14 MiB, and has the same bytes.
 **Cost.** A download of over 1 MiB has no `Content-Length`, only its first part is cached, and each part parses the summary. A page or a `totals` file that names relays still decodes the whole result, one at a time, and a summary is read whole; the manual says so.
 
 **Stored results** were first left out. One of over 14 MiB then filled the cache for as long as its slowest client read, and every other download got status 503. A result now comes from its file in parts of 1 MiB, which requests share, and keeps its `Content-Length`.
-The read of the first part checks the whole file. Damage after that reaches the client, whose verification shows it. Fourteen clients that stall in different parts still fill the cache.
+At first only the first part's read checked the file, and an independent model got a corrupt second part after a cached first. Each read now checks all of it, so a result of n MiB costs n passes when it is not cached. Damage after the first part ends that download short of its length, and the node fetches the result again. Fourteen clients that stall in different parts still fill the cache.
 
-**Tests.** `TestLargeRoundIsServedInBoundedPartsWithTheSameBytes`, `TestStalledDownloadOfALargeResultHoldsOnePart`, `TestLargeResultIsServedInPartsWithItsLength`, `TestPartsGiveTheFileAndTheFirstShowsAnyCorruption`.
+**Tests.** `TestLargeRoundIsServedInBoundedPartsWithTheSameBytes`, `TestStalledDownloadOfALargeResultHoldsOnePart`, `TestLargeResultIsServedInPartsWithItsLength`, `TestPartsGiveTheFileAndEachShowsAnyCorruption`.
