@@ -14,29 +14,23 @@ go test ./tests/links -run '^$' -bench 'Sweep/300/0.25' -timeout 1h [-sweep-smal
 
 ## Results
 
-Each row is one run, on four cores that also ran other rows and tests. These are only some of the benchmark's 75 rows per size. All have the fresh layer at the seal.
+A cell has the seconds from the scheduled deadline to the result, without a fault, with restarts (R) or with a destroyed node (D). The goal allows 280.
+Each figure is one run, on four cores that ran up to 20 rows at once. They are 47 of the benchmark's 150 rows, all with [the rules for slow links](slow-link-rules.md). Only those with an asterisk have [the later bound on those waits](bugs/longer-path-counts-as-full-link.md).
 
-| Relays | Reports | Factor | Mbit/s | Fault | Uploads of reports | Result after the scheduled deadline, s |
+| Relays | Reports | Factor 0.25 | 0.5 | 1 | 2 | 8 |
 |---|---|---|---|---|---|---|
-| 20 | Large | 0.25 | 0.73 | None | 20 | 173 |
-| 20 | Large | 0.25 | 0.73 | Destroy | 22 | 75 |
-| 20 | Large | 1 | 2.9 | Restarts | 68 | 17 |
-| 20 | Large | 8 | 23 | Destroy | 21 | 3 |
-| 100 | Large | 0.25 | 0.74 | Restarts | 243 | 132 |
-| 100 | Large | 0.5 | 1.5 | Destroy | 114 | 44 |
-| 100 | Large | 2 | 5.9 | None | 100 | 9 |
-| 300 | Large | 0.25 | 1.3 | None | 373 | 125 |
-| 300 | Large | 0.25 | 1.3 | Restarts | 421 | 150 |
-| 300, one node | Large | 0.25 | 2.6 | None | 300 | 61 |
-| 300 | Large | 1 | 5.2 | Restarts | 483 | 13 |
-| 300 | Large | 8 | 42 | Restarts | 398 | 3 |
-| 1,500 | Large | 0.25 | 6.5 | None | 1,650 | 52 |
-| 6,500 | Large | 0.25 | 28 | None | 6,500 | 22 |
-| 6,500 | Large | 0.25 | 28 | Restarts | 7,192 | 62 |
-| 20 | Small | 0.25 | 0.05 | None | 26 | [**None**](bugs/slow-links-delay-results.md) |
-| 20 | Small | 0.5 | 0.10 | Restarts | 52 | 115 |
-| 100 | Small | 0.25 | 0.18 | Restarts | 294 | 167 |
-| 300 | Small | 0.25 | 0.50 | Restarts | 547 | 84 |
+| 20 | Large | 72, R 75\*, D 70\* | R 83 | D 38 | 19 | R 3 |
+| 100 | Large | 80, R 104\*, D 93 | 37 | R 18 | D 10 | 3 |
+| 300 | Large | 115, R 117, D 111 | D 39 | 13 | R 8 | D 2 |
+| 1,500 | Large | R 67 |  |  |  |  |
+| 6,500 | Large | R 45\* |  |  |  | D 2\* |
+| 20 | Small | 95\*, R [**None**](bugs/slow-links-delay-results.md)\*, D 108 | 33 | R 46 | D 7 | 2 |
+| 100 | Small | 32, R 135\*, D 58 | D 11 | 6 | R 3 | D 1 |
+| 300 | Small | 18, R 88\*, D 32 | R 29 | D 5 | 2 | R 0 |
+| 1,500 | Small | 10 |  |  |  |  |
+| 6,500 | Small | 7\* |  |  |  |  |
+
+Every result was exact and included every relay. The row without one was published in 5 of 8 runs, after 234 to 312 s, so it misses the goal. Before those rules its network had no result without the restarts either.
 
 ## What failed at first
 

@@ -7,7 +7,7 @@ The last now runs with queues for small messages. Another model saw it fail with
 
 | Case that remains | Outcome | Cause |
 |---|---|---|
-| The same row at 52 kbit/s, if all three nodes restart within 6 s during the reports | 5 of 7 runs published, 234 to 312 s after the deadline. The round expires after 320 s. | Handshakes and joins take a minute. Polls then fail by chance, after which several nodes coordinate for good. |
+| The same row at 52 kbit/s, if all three nodes restart within 6 s during the reports | 5 of 8 runs published, 234 to 312 s after the deadline. The round expires after 320 s. | Handshakes and joins take a minute. Polls then fail by chance, after which several nodes coordinate for good. |
 | 300 such relays whose links fall to 210 kbit/s, a sixth of the rate, with rounds and a `publish_timeout` of a minute | Every report, and a result in 3 of 7 runs; before, in none of 5 | The first descriptors leave with the window of the former rate, and half of the packets are lost. Near the expiry the relays' probes fill the link. |
 | Round trips of 2 s, with a round that expires 32 s after its end | No result. Round trips of 1 s suffice. | The seal, the report and the closing need more round trips in sequence. |
 | 3,000 relays, a grace period of 20 s, and nodes with under a tenth of a core | [Nearly every report, and no result](saturated-tally-gets-handshakes.md). This was not run again. | The waiting relays' requests take most of the CPU time. |
