@@ -45,6 +45,7 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 	otherSignals := slices.DeleteFunc(slices.Clone(forwardedSignals), func(number os.Signal) bool { return number == syscall.SIGHUP })
 	stopping, interrupted, release := watchSignals(ctx, otherSignals...)
 	defer release()
+	hasSignal := watchPendingSignals(append(listStopSignals(), otherSignals...))
 	input, err := s.openBatchInput()
 	if err != nil {
 		return s.explainUnsentBatch(err)
@@ -99,7 +100,7 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 	default:
 		options.WrapConfirmation = func(confirm func() bool) {
 			// A caller that has sent a signal, such as timeout(1), reports a failure whatever the exit status, and is repeated.
-			if prepareExit(); (hasOwnID || stopping.Err() == nil) && confirm() {
+			if prepareExit(); (hasOwnID || !hasSignal() && stopping.Err() == nil) && confirm() {
 				exitCommitted()
 			}
 		}

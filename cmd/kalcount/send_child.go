@@ -122,11 +122,13 @@ func (c *childProcess) startSupervisor() (processID int, err error) {
 		}
 	}
 	// In this process's group, the command would get a signal to that group twice. But only there can it use the terminal.
-	config.SharesGroup = isInForeground()
+	if isInForeground(os.Getpid()) {
+		config.GroupID = syscall.Getpgrp()
+	}
 	supervisor, err := config.buildCommand(c.commandLine)
 	supervisor.Stdin, supervisor.Stdout, supervisor.Stderr = os.Stdin, c.outputWriter, os.Stderr
 	supervisor.Env = confine.ListOriginalEnvironment()
-	supervisor.SysProcAttr = &syscall.SysProcAttr{Setpgid: !config.SharesGroup}
+	supervisor.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err == nil {
 		err = supervisor.Start()
 	}
@@ -159,7 +161,10 @@ func (c *childProcess) reapChildren(supervisorID int) {
 
 func (c *childProcess) forwardSignals() {
 	for received := range c.signals {
-		c.sendSignal(received.(syscall.Signal))
+		// A terminal signals the child too, and many daemons take a second Ctrl-C for an order to quit at once.
+		if isFromTerminal := (received == syscall.SIGINT || received == syscall.SIGQUIT) && isInForeground(c.processID); !isFromTerminal {
+			c.sendSignal(received.(syscall.Signal))
+		}
 	}
 }
 
@@ -175,15 +180,16 @@ func (c *childProcess) sendSignal(number syscall.Signal) {
 	}
 }
 
-// isInForeground reports whether the controlling terminal signals the group of this process.
-func isInForeground() bool {
+// isInForeground reports whether the controlling terminal signals the group of the process.
+func isInForeground(processID int) bool {
 	terminal, err := os.Open("/dev/tty")
 	if err != nil {
 		return false
 	}
 	defer terminal.Close()
-	foregroundID, err := unix.IoctlGetInt(int(terminal.Fd()), unix.TIOCGPGRP)
-	return err == nil && foregroundID == syscall.Getpgrp()
+	foregroundID, foregroundErr := unix.IoctlGetInt(int(terminal.Fd()), unix.TIOCGPGRP)
+	groupID, groupErr := syscall.Getpgid(processID)
+	return errors.Join(foregroundErr, groupErr) == nil && groupID == foregroundID
 }
 
 // outlastDaemon takes the place of a supervisor that has ended: it keeps this process, and so the daemon's lock, until the output ends.

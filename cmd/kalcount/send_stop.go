@@ -48,6 +48,24 @@ func watchSignals(parent context.Context, extraSignals ...os.Signal) (stopping, 
 	return stopping, interrupted, func() { signal.Stop(signals); close(signals); stop(nil); interrupt(nil) }
 }
 
+// watchPendingSignals returns a function that reports whether the process has got one of stopSignals, even if no goroutine has handled
+// it yet, as just after SIGCONT. It sends itself a signal with a higher number, which arrives after those.
+func watchPendingSignals(stopSignals []os.Signal) (hasSignal func() bool) {
+	received := make(chan os.Signal, 1)
+	signal.Notify(received, stopSignals...)
+	return func() bool {
+		marker := make(chan os.Signal, 1)
+		signal.Notify(marker, syscall.SIGWINCH)
+		defer signal.Stop(marker)
+		_ = syscall.Kill(os.Getpid(), syscall.SIGWINCH) // A process may signal itself.
+		select {
+		case <-marker:
+		case <-time.After(time.Second): // The caller has blocked that signal.
+		}
+		return len(received) > 0
+	}
+}
+
 // closeSource closes source, and waits until --timeout passes without a rejection, or aborted ends. Once stopping has
 // ended, it does not wait long for an answer that the relay withholds. With waitsForOutcome, the timeout leaves no batch undecided.
 func (s *eventSender) closeSource(stopping, aborted context.Context, source *client.Client) error {

@@ -29,8 +29,6 @@ const (
 	reapRequest, lastReapRequest syscall.Signal = 254, 255
 	// orphanScanInterval bounds the lifetime of an orphan that cannot be shown to lack the command's output.
 	orphanScanInterval = 200 * time.Millisecond
-	// groupSignalTimeout is the time by which the supervisor's own copy of a signal to the group may follow the request of send.
-	groupSignalTimeout = 200 * time.Millisecond
 )
 
 // processIDVariables name the process for which a service manager has meant its sockets and its watchdog.
@@ -45,8 +43,8 @@ type supervisorConfig struct {
 	RunFilePath []byte
 	RunID       string
 	IsDaemon    bool
-	// SharesGroup is set if the supervisor and the command are in the process group of send. Otherwise the supervisor leads theirs.
-	SharesGroup bool
+	// GroupID is the command's process group, or 0 for that of the supervisor.
+	GroupID int
 	// ProcessIDVariables must have the command's process ID. IsLauncher is set in the process that stores it and executes the command.
 	ProcessIDVariables []string
 	IsLauncher         bool
@@ -129,7 +127,7 @@ func startCommand(config supervisorConfig, commandLine []string) (processID int,
 		}
 	}
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Setpgid: config.GroupID != 0, Pgid: config.GroupID}
 	if err := command.Start(); err != nil {
 		return 0, err
 	}
@@ -140,8 +138,6 @@ func startCommand(config supervisorConfig, commandLine []string) (processID int,
 type supervisor struct {
 	reports *json.Encoder
 	orphans orphanScanner
-	// terminalSignals is nil unless SharesGroup is set. It gets this process's own SIGINT and SIGQUIT.
-	terminalSignals chan os.Signal
 	// commandID is 0 after the command's exit.
 	commandID int
 }
@@ -160,10 +156,6 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 		return s.reports.Encode(childReport{StartError: err.Error()})
 	}
 	os.Stdout.Close()
-	if config.SharesGroup {
-		s.terminalSignals = make(chan os.Signal, 16)
-		signal.Notify(s.terminalSignals, syscall.SIGINT, syscall.SIGQUIT)
-	}
 	s.sendReport(childReport{Kind: commandStarted, ProcessID: s.commandID})
 
 	var lock runfile.DaemonLock
@@ -171,9 +163,7 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 		lock = runfile.DaemonLock{File: os.NewFile(uintptr(config.DaemonLock), string(config.RunFilePath)), RunID: config.RunID}
 	}
 	mayHaveWriter, stopOrphans := config.IsDaemon, sync.OnceFunc(func() {
-		if !config.SharesGroup {
-			_ = syscall.Kill(0, syscall.SIGTERM) // This process group has only the command's descendants.
-		}
+		_ = syscall.Kill(0, syscall.SIGTERM) // This process group has only the command's descendants.
 	})
 	for requests, scans := readSignals(control), time.Tick(orphanScanInterval); ; {
 		if requests == nil && s.commandID == 0 {
@@ -202,7 +192,7 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 			case requested == lastReapRequest:
 				s.reapChildren()
 				s.sendReport(childReport{Kind: allWritersReaped})
-			case s.commandID != 0 && !s.hasReachedCommand(requested):
+			case s.commandID != 0:
 				_ = syscall.Kill(s.commandID, requested) // A command that has gained privileges keeps its lock instead.
 			}
 		}
@@ -211,21 +201,6 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 		return lock.Release()
 	}
 	return nil
-}
-
-// hasReachedCommand reports whether a terminal has sent the command a signal that send has got. Many daemons take a second Ctrl-C
-// for an order to quit at once. A signal to send alone does not reach this process.
-func (s *supervisor) hasReachedCommand(number syscall.Signal) bool {
-	if s.terminalSignals == nil || number != syscall.SIGINT && number != syscall.SIGQUIT {
-		return false
-	}
-	select {
-	case <-s.terminalSignals:
-		groupID, err := syscall.Getpgid(s.commandID)
-		return err == nil && groupID == syscall.Getpgrp()
-	case <-time.After(groupSignalTimeout):
-		return false
-	}
 }
 
 func readSignals(control *os.File) <-chan syscall.Signal {

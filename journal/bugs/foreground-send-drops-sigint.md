@@ -1,4 +1,4 @@
-# In a terminal's foreground, `send` dropped a SIGINT that was meant for it alone
+# Open: in a terminal's foreground, `send` drops a SIGINT that was meant for it alone
 
 **Found by** an independent model, testing the clients.
 
@@ -6,8 +6,11 @@
 
 **Cause.** The terminal signals the daemon too, and a second Ctrl-C makes many daemons quit at once. Go does not show a signal's sender, so `send` took each of the two for the terminal's.
 
-**Fix.** In the foreground, [the supervisor](../send-supervisor.md) is in the same process group. It drops such a signal only if it has got one itself, and the command is still in that group.
+**Failed attempt.** We put [the supervisor](../send-supervisor.md) into the foreground group, and let it drop only a signal that it had got itself ([patch](../experiments/supervisor-in-foreground-group.patch)).
+An independent model showed that a SIGKILL of that group then ends the supervisor too. A worker with its own session and without the lock escaped, and the relay was included with 80 of 160 events. That is worse, so we undid it.
 
-**Cost.** A signal to `send` alone is passed on 0.2 s late there. One that is sent to both processes by name is still dropped.
+**Not built.** A third process in that group could witness the signal in place of the supervisor.
 
-**Tests.** `TestSignalToSendAloneReachesTheDaemonInATerminalsForeground`, `TestCtrlCReachesTheDaemonOnce`.
+**Meanwhile**, stop such a daemon with SIGTERM or Ctrl-C.
+
+**Test.** `TestSignalToSendAloneReachesTheDaemonInATerminalsForeground`, which is expected to fail.

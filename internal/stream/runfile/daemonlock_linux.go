@@ -40,7 +40,7 @@ type daemonRecord struct {
 	producer, supervisor, command processIdentity
 }
 
-// RecordProcesses records the daemon that this process has started through a supervisor, which may lead its process group.
+// RecordProcesses records the daemon that this process has started through a supervisor, which leads its own process group.
 func (l DaemonLock) RecordProcesses(supervisorID, commandID int) error {
 	bootID, namespaceID, err := readProcessScope()
 	directory, name := filepath.Split(l.File.Name())
