@@ -45,13 +45,15 @@ func (r *Relay) updateMissedRounds(l *link, status *protocol.Status, sentAt int6
 // mayHaveEventsOf reports whether this run has had a source in the round, or frames from before its end.
 func (r *Relay) mayHaveEventsOf(missed *missedRound) bool {
 	start, oldest := r.clock.start, r.oldestHeartbeat
+	// A sender that still has heartbeat 0 has had no receipt in that run.
+	delay := maxReceiptDelay * min(oldest.Sequence, 1)
 	switch {
 	case oldest.Run == "":
 		return r.isBatchOnly() && start.Uptime < missed.endUptime
 	case oldest.Instant.Boot != start.Boot:
-		return start.Uptime < missed.endUptime || oldest.Date+maxReceiptDelay < missed.end
+		return start.Uptime < missed.endUptime || oldest.Date+delay < missed.end
 	}
-	return min(start.Uptime, oldest.Instant.Uptime+maxReceiptDelay) < missed.endUptime
+	return min(start.Uptime, oldest.Instant.Uptime+delay) < missed.endUptime
 }
 
 // submitMissedRounds tries the nodes in turn, because only the descriptor would name those of the relay's shard.

@@ -21,6 +21,9 @@ func TestRunThatHasMissedARoundFencesItsReport(t *testing.T) {
 		"started after the end, with the frames of the round": {oneSource, func(f *fixture) {
 			f.stopRelayBetween(-9, 61, func() { f.startDaemon() })
 		}, true},
+		"started after the end, with a daemon from its last second": {oneSource, func(f *fixture) {
+			f.stopRelayBetween(-9, 61, func() { f.advanceTo(59); f.startDaemon() })
+		}, true},
 		"started after the end, when its predecessor may have reported": {oneSource, func(f *fixture) {
 			f.startDaemon()
 			f.advanceTo(61)
@@ -74,4 +77,22 @@ func TestRelayThatIsOnlyCutOffForARound(t *testing.T) {
 		violation = errors.New("the tally has a conflict without an enrollment")
 	}
 	knownissue.ExpectFailure(t, "cut-off-relay-is-named-conflict", violation, "a conflict without an enrollment")
+}
+
+// The copy's first run has received the round's frames, and its checkpoint does not say so.
+func TestCopyThatRestartsAfterAMissedRound(t *testing.T) {
+	f := newFixture(t, oneSource)
+	f.isCutOff = true
+	f.startDaemon()
+	f.advanceTo(61)
+	f.restartCleanly()
+	f.tally.news.Rounds = []protocol.RoundStatus{{Round: roundID, End: startSecond + 60}}
+	f.tally.announce(f.rounds[1].Signed)
+	f.isCutOff = false
+	f.advanceTo(69)
+	var violation error
+	if !f.tally.conflicts[roundID] {
+		violation = errors.New("the tally has no notice")
+	}
+	knownissue.ExpectFailure(t, "restarted-copy-sends-no-notice", violation, "no notice")
 }

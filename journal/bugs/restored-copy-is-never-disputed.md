@@ -8,7 +8,7 @@
 
 **Fix.** A status already names each ended, open round that the relay does not hold, and now has its end. A run that began before that end sends a notice, if it has had a source (`relay/missedround.go`). Its predecessors stopped before the end, so they cannot have reported.
 
-A run that starts after the end does the same if it gets a heartbeat from over 2 s before it. A sender drops the frames that a relay has received, so no earlier run has had those.
+A run that starts after the end does the same if it gets a heartbeat from over 2 s before it, or a heartbeat 0 from before it, which a tester of this fix found missing. A sender drops the frames that a relay has received, so no earlier run has had those.
 
 **Not chosen.** Sending the descriptors of ended rounds would load the link in a closing.
 
