@@ -201,6 +201,8 @@ type commandExchange struct {
 	// state is a node.CommandState. problem explains node.WithholdsChanges.
 	state   atomic.Int32
 	problem atomic.Pointer[node.Problem]
+	// hasDraft is set once the tally has sent this node a draft.
+	hasDraft atomic.Bool
 	// storeMutex serializes the calls of AnswerCommandIDRequest.
 	storeMutex sync.Mutex
 
@@ -214,7 +216,7 @@ type commandExchange struct {
 	hasAsked bool
 	// lastFailure describes the latest request without an answer.
 	lastFailure string
-	// checkedAt is the uptime of the first poll, or of the latest that has ended with every command.
+	// checkedAt is the uptime from which the sync timeout of node.MayLackCommand counts.
 	checkedAt time.Duration
 }
 
@@ -342,7 +344,20 @@ func (r *Replicator) exchangeWithReachableNodes() error {
 			c.missing = append(c.missing, a.response.IDs...)
 		}
 	}
-	c.hasAsked = c.hasAsked || slices.ContainsFunc(active, r.hasAskedEveryCollector)
+	// Only a successor that the operator has installed by hand excuses a present collector, which is then gone.
+	endorsed, isListedEarlier := r.Ledger.GetEndorsedGenerations(), false
+	for index, generation := range active {
+		isForced := !endorsed.IsCommitted(len(generations) - len(active) + index)
+		c.hasAsked = c.hasAsked || (isForced || !isListedEarlier) && r.hasAskedEveryCollector(generation)
+		isListedEarlier = isListedEarlier || generation.HasCollector(key)
+	}
+	// While a collector is down no round is described, so the time until then must not make the node withhold its changes.
+	isDown := func(other network.Collector) bool {
+		return other.PublicKey != key && !r.Ledger.IsReachable(other.PublicKey)
+	}
+	if !c.hasDraft.Load() && slices.ContainsFunc(active[0].ListCollectors(), isDown) {
+		c.checkedAt = r.Ledger.GetEnvironment().GetUptime()
+	}
 	return nil
 }
 

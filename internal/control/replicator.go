@@ -72,6 +72,9 @@ func (r *Replicator) answerRequest(peer identity.PublicKey, request protocol.Mes
 		}
 		return response
 	}
+	if _, isDraft := request.(*protocol.DescribeRequest); isDraft && r.Ledger.IsCollector(peer) {
+		r.commands.hasDraft.Store(true)
+	}
 	if idRequest, isIDRequest := request.(*protocol.CommandIDRequest); isIDRequest && r.Ledger.IsCollector(peer) {
 		r.commands.storeMutex.Lock()
 		defer r.commands.storeMutex.Unlock()

@@ -191,12 +191,12 @@ func (p *process) startReplication() {
 		repeatPoll((*control.Replicator).RecordUsage)
 		repeatPoll(p.simulator.operators.followRoster)
 	})
-	idPoller := &control.Replicator{Ledger: p.ledger}
-	p.simulator.operators.idPollers[p] = idPoller
+	p.simulator.operators.idPollers[p] = serving
 	p.startCoroutine(func(runtime control.Runtime) {
-		for idPoller.Node = p.openControlNode(runtime); ; {
+		// The answers to requests use no runtime.
+		for serving.Runtime = runtime; ; {
 			runtime.Sleep(control.PollInterval / 2)
-			p.checkControlError(idPoller.PollCommandIDs())
+			p.checkControlError(serving.PollCommandIDs())
 		}
 	})
 	repeatPoll(func(replicator *control.Replicator) error {

@@ -1,4 +1,4 @@
-# With one collector down, `approve` took the other's wrong clock
+# Open in part: with one collector down, `approve` took the other's wrong clock
 
 **Found by** an independent model, testing [the fix for dated resets](misdated-reset-drops-approval.md).
 
@@ -8,4 +8,4 @@
 
 **Fix.** An approval still takes the later one, since the earlier could let a withdrawn roster be followed. While its date is ahead, a signed roster waits for a person, and the command that `status` names ends that. Commands that sign addresses keep the machine's clock in a tie.
 
-**Test.** `TestApprovalThatIsDatedAheadMakesRostersWaitForAnother`.
+**Test.** `TestApprovalThatIsDatedAheadMakesRostersWaitForAnother`. `TestOneWrongClockAtAnApprovalDelaysNoSignedRoster` is expected to fail.

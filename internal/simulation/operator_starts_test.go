@@ -1,0 +1,91 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/approval"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/tests/knownissue"
+)
+
+func TestNodeThatStartsLongBeforeAnotherCollectorStillOffersItsPendingFile(t *testing.T) {
+	runProcedure(t, 0, func(o *operator) {
+		o.waitForPublication()
+		o.hasFaults = true
+		o.collectors[2].nodes[0].stop(5*o.schedule.RoundDuration, false)
+		h := o.collectors[1].nodes[0]
+		o.requireSuccess(o.approveFile(h.collector, o.files[2]))
+		o.Sleep(o.schedule.RoundDuration)
+		h.stop(time.Second, false)
+		o.Sleep(3 * o.schedule.RoundDuration)
+		if !slices.Contains(h.process.ledger.BuildApprovalStatus().Measurements, o.files[2].digest) {
+			t.Error("the keeper withholds the pending measurement")
+		}
+	})
+}
+
+func TestCommittedSuccessorExcusesNoPresentCollectorFromBeingAsked(t *testing.T) {
+	runProcedure(t, 0, func(o *operator) {
+		o.waitForPublication()
+		o.hasFaults = true
+		leaving := o.collectors[2]
+		o.commitReplacementOfLastKeeper()
+		o.Sleep(3 * time.Second)
+		leaving.nodes[0].stop(time.Minute, false)
+		h := o.collectors[1].nodes[0]
+		h.stop(time.Second, false)
+		if o.Sleep(8 * time.Second); h.settings.ReadCommandState() == node.HasEveryCommand {
+			t.Error("the keeper signs changes, although it has not asked the leaving keeper")
+		}
+	})
+}
+
+func (o *operator) commitReplacementOfLastKeeper() {
+	present := slices.Clone(o.collectors)
+	generations := o.proposeSuccessor(present[0], false, func(successor *network.Generation) {
+		successor.Keepers[len(successor.Keepers)-1] = o.createEntry(keeperRole)
+	})
+	for _, c := range slices.Backward(present) {
+		var err error
+		generations, err = o.endorseSuccessor(c, generations)
+		o.requireSuccess(err)
+	}
+	o.startIncoming(generations)
+}
+
+func TestIncomingKeeperSignsWithoutALinkToOneCollector(t *testing.T) {
+	var violation error
+	runProcedure(t, 0, func(o *operator) {
+		o.waitForPublication()
+		o.hasFaults = true
+		o.commitReplacementOfLastKeeper()
+		h := o.collectors[3].nodes[0]
+		o.addPartition(time.Hour, func(caller, callee *host, _ bool) bool { return caller == h && callee.role == tallyRole })
+		if !o.waitForPublication() && h.settings.ReadCommandState() != node.HasEveryCommand {
+			violation = errors.New("the successor has no result")
+		}
+	})
+	knownissue.ExpectFailure(t, "new-keeper-link-stops-successor", violation, "has no result")
+}
+
+// No other collector answers the restore.
+func TestApprovalAfterARestoreOutlivesTheReturnOfAnotherCollector(t *testing.T) {
+	var violation error
+	runProcedure(t, 0, func(o *operator) {
+		o.waitForPublication()
+		o.hasFaults = true
+		h := o.collectors[1].nodes[0]
+		backup, files := h.takeBackup(), h.files
+		o.requireSuccess(o.approveFile(h.collector, o.files[4]))
+		o.restoreNodes(backup, files, 10*time.Second, h)
+		o.requireSuccess(o.approveFile(h.collector, o.files[2]))
+		if o.Sleep(20 * time.Second); !slices.Contains(h.files.approvals[approval.Measurement].ListSignable(), o.files[2].digest) {
+			violation = errors.New("a second reset has dropped the approval")
+		}
+	})
+	knownissue.ExpectFailure(t, "returning-collector-causes-second-reset", violation, "has dropped the approval")
+}

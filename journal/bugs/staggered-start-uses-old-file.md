@@ -1,0 +1,11 @@
+# Collectors that started in turn described a round with the old file
+
+**Found by** an independent model, testing [the redesigned reset](../reset-after-lost-nodes.md).
+
+**Symptom.** All had approved a file, and started more than a sync timeout apart. The first round had the earlier file.
+
+**Cause.** The first nodes [withheld their pending files](one-way-link-stops-rounds.md) when the last one returned.
+
+**Fix.** That timeout counts only while every collector is reachable, or once the node has received a draft.
+
+**Test.** `TestNodeThatStartsLongBeforeAnotherCollectorStillOffersItsPendingFile`.
