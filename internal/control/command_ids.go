@@ -355,7 +355,10 @@ func (r *Replicator) exchangeWithReachableNodes() error {
 	isDown := func(other network.Collector) bool {
 		return other.PublicKey != key && !r.Ledger.IsReachable(other.PublicKey)
 	}
-	if !c.hasDraft.Load() && slices.ContainsFunc(active[0].ListCollectors(), isDown) {
+	isComplete := func(generation *network.Generation) bool {
+		return !slices.ContainsFunc(generation.ListCollectors(), isDown)
+	}
+	if !c.hasDraft.Load() && !slices.ContainsFunc(active, isComplete) {
 		c.checkedAt = r.Ledger.GetEnvironment().GetUptime()
 	}
 	return nil

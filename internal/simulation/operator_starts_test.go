@@ -44,6 +44,22 @@ func TestCommittedSuccessorExcusesNoPresentCollectorFromBeingAsked(t *testing.T)
 	})
 }
 
+func TestRestartedTallyDescribesTheFirstRoundOfASuccessorWithoutTheLeavingKeeper(t *testing.T) {
+	runProcedure(t, 0, func(o *operator) {
+		o.waitForPublication()
+		o.hasFaults = true
+		o.commitReplacementOfLastKeeper()
+		o.Sleep(3 * time.Second)
+		o.collectors[2].nodes[0].stop(time.Hour, false)
+		h := o.collectors[0].nodes[0]
+		h.stop(time.Second, false)
+		start := h.files.network.Generations.GetLatest().Start
+		if o.Sleep(convertTick(start) - time.Second - o.now); h.process.ledger.GetProgress().Descriptor < start {
+			t.Error("the successor's first round is not described")
+		}
+	})
+}
+
 func (o *operator) commitReplacementOfLastKeeper() {
 	present := slices.Clone(o.collectors)
 	generations := o.proposeSuccessor(present[0], false, func(successor *network.Generation) {

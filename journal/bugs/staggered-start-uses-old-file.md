@@ -6,6 +6,8 @@
 
 **Cause.** The first nodes [withheld their pending files](one-way-link-stops-rounds.md) when the last one returned.
 
-**Fix.** That timeout counts only while every collector is reachable, or once the node has received a draft.
+**Fix.** That timeout counts only while every collector of some generation is reachable, or once the node has received a draft.
+
+**Failed attempt.** Counting only the generation in force cost a successor its first round, if the tally restarted while the leaving keeper was down: `TestRestartedTallyDescribesTheFirstRoundOfASuccessorWithoutTheLeavingKeeper`.
 
 **Test.** `TestNodeThatStartsLongBeforeAnotherCollectorStillOffersItsPendingFile`.
