@@ -6,4 +6,7 @@
 
 **Cause.** Not found. All three fragments were at the offset 0x148 of a page, and the one that we read lay between pointers of the runtime. That suggests a stack, or saved registers.
 
+In 1 of 40 further runs, all at once on 9 cores, the fragment had the same offset and neighbors. It was bytes 384 to 401 of the last report's 816, so it is not the last block of the vector's hash.
+The tally handles reports outside `confine.Run`, and `EraseGarbage` overwrites no stack. Confining `handleReport` is untried, and would not cover TLS or the decoder.
+
 **Test.** That test fails when it happens. No test shows it on demand, so none is expected to fail.
