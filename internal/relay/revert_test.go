@@ -255,3 +255,16 @@ func TestSlowStopOfARelayWithoutSources(t *testing.T) {
 	f.advanceTo(69)
 	knownissue.ExpectFailure(t, "clean-stop-passes-for-revert", f.checkReported(), "stalled, suspended or reverted")
 }
+
+// The daemon starts again before the relay does. The lost execution has had 10 events.
+func TestRevertBesideARelayThatHasStoppedAfterItsDaemon(t *testing.T) {
+	f := newFixture(t, oneSource).setAllowance(25 * time.Second)
+	d := f.startDaemon()
+	f.advanceTo(15)
+	f.powerOff(d)
+	f.startDaemon()
+	f.freezeMachine(20, 30)
+	f.stepClock(10 * time.Second)
+	f.startRelay()
+	f.expectMissedRevert(t)
+}
