@@ -44,6 +44,26 @@ func TestCommittedSuccessorExcusesNoPresentCollectorFromBeingAsked(t *testing.T)
 	})
 }
 
+func TestForcedSuccessorExcusesNoPresentCollectorFromBeingAsked(t *testing.T) {
+	var violation error
+	runProcedure(t, 0, func(o *operator) {
+		o.waitForPublication()
+		o.hasFaults = true
+		leaving := o.collectors[2]
+		o.installEverywhere(o.proposeSuccessor(o.collectors[0], true, func(successor *network.Generation) {
+			successor.Keepers[len(successor.Keepers)-1] = o.createEntry(keeperRole)
+		}), 1)
+		o.Sleep(3 * time.Second)
+		leaving.nodes[0].stop(time.Minute, false)
+		h := o.collectors[1].nodes[0]
+		h.stop(time.Second, false)
+		if o.Sleep(8 * time.Second); h.settings.ReadCommandState() == node.HasEveryCommand {
+			violation = errors.New("the keeper signs changes, although it has not asked the leaving keeper")
+		}
+	})
+	knownissue.ExpectFailure(t, "successor-skips-collector-with-id", violation, "has not asked the leaving keeper")
+}
+
 func TestRestartedTallyDescribesTheFirstRoundOfASuccessorWithoutTheLeavingKeeper(t *testing.T) {
 	runProcedure(t, 0, func(o *operator) {
 		o.waitForPublication()

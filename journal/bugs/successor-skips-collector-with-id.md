@@ -1,4 +1,4 @@
-# A pending successor let a reverted keeper skip the collector that knew its withdrawal
+# Open in part: a pending successor let a reverted keeper skip the collector that knew its withdrawal
 
 **Found by** an independent model, testing [the redesigned reset](../reset-after-lost-nodes.md).
 
@@ -8,4 +8,4 @@
 
 **Fix.** The node asks the collectors of its first generation that has not ended. Only a successor without every endorsement stands in for that one, since it serves a collector that is gone. Such a successor still has the gap.
 
-**Test.** `TestCommittedSuccessorExcusesNoPresentCollectorFromBeingAsked`.
+**Test.** `TestCommittedSuccessorExcusesNoPresentCollectorFromBeingAsked`. `TestForcedSuccessorExcusesNoPresentCollectorFromBeingAsked` is expected to fail.
