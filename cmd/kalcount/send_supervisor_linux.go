@@ -71,15 +71,19 @@ func (s orphanScanner) checkAncestry(processID int) bool {
 	if isDescendant, isKnown := s.isDescendant[processID]; isKnown {
 		return isDescendant
 	}
-	s.isDescendant[processID] = false
 	var state string
 	var parentID int
 	// The fields follow the command's name, which can have any characters.
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", processID)) // The process may have exited.
-	if _, err := fmt.Sscan(string(text[bytes.LastIndexByte(text, ')')+1:]), &state, &parentID); err == nil {
-		s.isDescendant[processID] = parentID == os.Getpid() || s.checkAncestry(parentID)
+	if _, err := fmt.Sscan(string(text[bytes.LastIndexByte(text, ')')+1:]), &state, &parentID); err != nil {
+		return false
 	}
-	return s.isDescendant[processID]
+	isDescendant := parentID == os.Getpid() || s.checkAncestry(parentID)
+	// If an ancestor has just exited, the next scan finds the new parent.
+	if _, isParentKnown := s.isDescendant[parentID]; isDescendant || isParentKnown || parentID == 0 {
+		s.isDescendant[processID] = isDescendant
+	}
+	return isDescendant
 }
 
 // checkOutput also takes a pipe as standard output for the output, to which it can lead. isVisible is false for a process that is
