@@ -32,3 +32,14 @@ aa21d6e5 and be5d2563 ran in the same way. Every round was again exact, with the
 | A relay's upload per round, in bytes | 48,230 | 63,020 |
 
 By reading, the reports' time, the upload and the CPU time are the [seal's](bugs/memory-image-unmasks-report.md), and the tally's memory is that of the reports that it keeps. The collectors together need twice the CPU time, which halves their lead over Prio3.
+
+## With incremental polls and the causal reset
+
+aa21d6e5 and 5b3800ca ran in the same way. Every round was exact, with the same 6,305 and 6,110 relays.
+
+| Figure | aa21d6e5 | 5b3800ca |
+|---|---|---|
+| Turnaround of the slower round, in seconds | 3.07, 2.17, 2.18 | 4.84, 3.94, 4.49 |
+| CPU time of the whole run, in seconds | 611, 505, 495 | 724, 694, 705 |
+
+The turnaround is that of be5d2563, so these changes added no measurable cost.
