@@ -137,7 +137,7 @@ func startCommand(config supervisorConfig, commandLine []string) (processID int,
 // supervisor belongs to one goroutine, so a process that it signals has not been reaped.
 type supervisor struct {
 	reports *json.Encoder
-	orphans orphanScanner
+	orphans *orphanScanner
 	// commandID is 0 after the command's exit.
 	commandID int
 }
@@ -157,6 +157,13 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 	}
 	os.Stdout.Close()
 	s.sendReport(childReport{Kind: commandStarted, ProcessID: s.commandID})
+	go func(commandID int) {
+		// A ticker would let two scans follow each other without the interval.
+		for {
+			time.Sleep(orphanScanInterval)
+			s.orphans.scanDescendants(commandID)
+		}
+	}(s.commandID)
 
 	var lock runfile.DaemonLock
 	if config.DaemonLock != 0 {
@@ -165,7 +172,7 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 	mayHaveWriter, stopOrphans := config.IsDaemon, sync.OnceFunc(func() {
 		_ = syscall.Kill(0, syscall.SIGTERM) // This process group has only the command's descendants.
 	})
-	for requests, scans := readSignals(control), time.Tick(orphanScanInterval); ; {
+	for requests, ticks := readSignals(control), time.Tick(orphanScanInterval); ; {
 		if requests == nil && s.commandID == 0 {
 			if !mayHaveWriter || !s.orphans.hasWriter() {
 				break
@@ -175,8 +182,8 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 		select {
 		case <-exits:
 			s.reapChildren()
-		case <-scans:
-			if s.orphans.scanDescendants(s.commandID); requests == nil && lock.File != nil {
+		case <-ticks:
+			if requests == nil && lock.File != nil {
 				lock.RestoreRun()
 			}
 		case requested, isOpen := <-requests:

@@ -1,14 +1,30 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kalvane/kalcount/internal/assert"
 )
+
+// startSleep starts a child in the process group groupID, or in a new one for 0.
+func startSleep(t *testing.T, groupID int) (processID int) {
+	child := exec.CommandContext(t.Context(), "sleep", "600")
+	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: groupID}
+	assert.RequireNoError(t, child.Start())
+	t.Cleanup(func() { _ = child.Wait() }) // The test's context has killed it.
+	return child.Process.Pid
+}
 
 // The test process has the role of the supervisor, and its threads that of a daemon's.
 func TestScanOpensNoFilePerThread(t *testing.T) {
@@ -22,9 +38,9 @@ func TestScanOpensNoFilePerThread(t *testing.T) {
 		}()
 		<-isLocked
 	}
-	child := exec.CommandContext(t.Context(), "sleep", "600")
-	assert.RequireNoError(t, child.Start())
-	t.Cleanup(func() { _ = child.Wait() }) // The test's context has killed it.
+	scanner := newOrphanScanner("none")
+	commandID := startSleep(t, 0)
+	childID := startSleep(t, commandID)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	countReads := func() (callCount int) {
@@ -36,14 +52,78 @@ func TestScanOpensNoFilePerThread(t *testing.T) {
 		assert.RequireNoError(t, err)
 		return callCount
 	}
-	scanner := orphanScanner{outputName: "none", remainingScans: map[int]int{}, isDescendant: map[int]bool{}}
-	scanner.scanDescendants(0)
+	scanner.scanDescendants(commandID)
 	initialCount := countReads()
-	scanner.scanDescendants(0)
+	scanner.scanDescendants(commandID)
 	if callCount := countReads() - initialCount; callCount >= threadCount {
 		t.Errorf("a scan makes %d reads, expected fewer than the %d threads", callCount, threadCount)
 	}
-	if scanner.removeChild(child.Process.Pid) {
+	if scanner.removeChild(childID) {
 		t.Error("a child without the output is taken for a writer")
 	}
+}
+
+func TestAncestryThatAnExitedParentHasHiddenIsReadAgain(t *testing.T) {
+	t.Parallel()
+	const helperID, exitedParentID = -2, -3
+	parentIDs := map[int]int{helperID: exitedParentID}
+	getParentID := func(processID int) (int, error) {
+		if parentID, isRunning := parentIDs[processID]; isRunning {
+			return parentID, nil
+		}
+		return 0, os.ErrNotExist
+	}
+	scanner := newOrphanScanner("none")
+	scanner.checkAncestry(helperID, getParentID)
+	parentIDs[helperID] = os.Getpid()
+	if !scanner.checkAncestry(helperID, getParentID) {
+		t.Error("an adopted helper is taken for no descendant")
+	}
+}
+
+func TestScanReadsALimitedNumberOfParentsOutsideTheCommandsGroup(t *testing.T) {
+	const processCount = 3 * maxAncestryChecks
+	scanner := newOrphanScanner("none")
+	shell := exec.Command("sh", "-c", fmt.Sprintf("for _ in $(seq %d); do sleep 600 >/dev/null & echo $!; done; exec sleep 600 >&-", processCount))
+	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	output, err := shell.StdoutPipe()
+	assert.RequireNoError(t, errors.Join(err, shell.Start()))
+	t.Cleanup(func() {
+		assert.RequireNoError(t, syscall.Kill(-shell.Process.Pid, syscall.SIGKILL))
+		_ = shell.Wait() // It reports the kill.
+	})
+	text, err := io.ReadAll(output)
+	assert.RequireNoError(t, err)
+	countFound := func(commandID int) (foundCount int) {
+		scanner.findDescendants(commandID)
+		for name := range strings.FieldsSeq(string(text)) {
+			if processID, _ := strconv.Atoi(name); scanner.isDescendant[processID] {
+				foundCount++
+			}
+		}
+		return foundCount
+	}
+	if foundCount := countFound(startSleep(t, 0)); foundCount > maxAncestryChecks {
+		t.Errorf("a scan has found %d processes of another group, expected at most %d", foundCount, maxAncestryChecks)
+	}
+	// The second scan finds them also if the shell has got the ID of another process.
+	if countFound(shell.Process.Pid); countFound(shell.Process.Pid) != processCount {
+		t.Errorf("the scans have not found all %d processes of the command's group", processCount)
+	}
+}
+
+// The orphan precedes the scanner, which therefore does not read its parent.
+func TestScanFindsAnOrphanWithoutItsAncestry(t *testing.T) {
+	assert.RequireNoError(t, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+	text, err := exec.Command("sh", "-c", "sleep 600 >/dev/null 2>&1 & printf %d $!").Output()
+	assert.RequireNoError(t, errors.Join(err, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 0, 0, 0, 0)))
+	orphanID, err := strconv.Atoi(string(text))
+	assert.RequireNoError(t, err)
+	scanner := newOrphanScanner("none")
+	if scanner.findDescendants(startSleep(t, 0)); !scanner.isDescendant[orphanID] {
+		t.Error("the scan has not found the orphan")
+	}
+	assert.RequireNoError(t, syscall.Kill(orphanID, syscall.SIGKILL))
+	_, err = syscall.Wait4(orphanID, nil, 0, nil)
+	assert.RequireNoError(t, err)
 }

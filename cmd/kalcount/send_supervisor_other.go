@@ -5,10 +5,10 @@ package main
 // orphanScanner has nothing to do, because the command's orphans go to process 1.
 type orphanScanner struct{}
 
-func adoptOrphans() orphanScanner { return orphanScanner{} }
+func adoptOrphans() *orphanScanner { return &orphanScanner{} }
 
-func (orphanScanner) scanDescendants(int) {}
+func (*orphanScanner) scanDescendants(int) {}
 
-func (orphanScanner) removeChild(int) bool { return true }
+func (*orphanScanner) removeChild(int) bool { return true }
 
-func (orphanScanner) hasWriter() bool { return false }
+func (*orphanScanner) hasWriter() bool { return false }

@@ -19,7 +19,7 @@ and in the first the total would lack the producer's events. Only tracing the co
 **Regression**, found by an independent model. The scan first read the list of children of every descendant's threads. That took a whole core for a daemon with 3,000 threads, and at 8,000 it delayed the heartbeats until the relay was excluded.
 It now lists `/proc`, and reads each process's parent once (`TestScanOpensNoFilePerThread`).
 
-That version took a helper for no descendant for good if its parent exited between two reads, which cost 2 of 30 rounds at 100 helpers a second, as an independent model showed. Such a result is no longer kept. No test has that race.
+That version took a helper for no descendant for good if its parent exited between two reads, which cost 2 of 30 rounds at 100 helpers a second, as an independent model showed. Such a result is no longer kept (`TestAncestryThatAnExitedParentHasHiddenIsReadAgain`). It also [delayed the heartbeats](process-scan-delays-heartbeats.md).
 
 **Cost.** A listing of `/proc` five times a second.
 

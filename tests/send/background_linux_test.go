@@ -1,12 +1,15 @@
 package send_test
 
 import (
+	"os"
+	"os/exec"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
+	"github.com/kalvane/kalcount/tests/harness"
 )
 
 const crashingWriter = "(sleep 0.3; " + echoFirstEvent + "exec sh -c 'kill -KILL $$') &"
@@ -132,4 +135,28 @@ func TestJobUnderNohupGetsNoHangup(t *testing.T) {
 	prepareSend(t, relay, "--", "env", "--default-signal=HUP", "sh", "-c", job).prependShell("trap '' HUP").startProcess().
 		waitForOutput("ready").sendSignal(syscall.SIGHUP).expectExit(0)
 	expectEvents(t, relay, firstEvent, secondEvent)
+}
+
+// A FIFO in place of a subprocess's stat file blocks the supervisor's scan, as a machine with many processes delays it.
+func TestBlockedScanDelaysNoHeartbeat(t *testing.T) {
+	t.Parallel()
+	if exec.Command("unshare", "--mount", "sh", "-c", "mount --bind /dev/null /proc/$$/stat").Run() != nil {
+		t.Skip("it needs a mount namespace")
+	}
+	const daemon = `kill -STOP $PPID; sleep 600 >/dev/null & mount --bind fifo /proc/$!/stat; kill -CONT $PPID; read line; kill $!; wait; true`
+	relay := startRelay(t)
+	send := prepareSend(t, relay, "--continuous", "--", "sh", "-c", daemon).prependShell(`set -- unshare --mount "$@"`)
+	path := send.command.Dir + "/fifo"
+	assert.RequireNoError(t, syscall.Mkfifo(path, 0o600))
+	send.startProcess()
+	var writer *os.File
+	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "the scan reads the FIFO", func() bool {
+		writer, _ = os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0) // It fails without a reader.
+		return writer != nil
+	}))
+	defer writer.Close()
+	initialCount := len(relay.GetRecord().Heartbeats)
+	relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Heartbeats) > initialCount+3 })
+	send.writeInput("\n").expectExit(0)
+	relay.GetRecord().ExpectComplete(t)
 }
