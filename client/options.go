@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/internal/stream/bootclock"
 	"github.com/kalvane/kalcount/internal/stream/sender"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
@@ -95,6 +96,9 @@ type Options struct {
 
 	// Now reads the wall clock. It must not block or call the Client. Default: time.Now.
 	Now func() time.Time
+	// ReadUptime reads the clock of a heartbeat's uptime_ms. If Now returns an earlier reading, it must return one of the same
+	// moment, because the relay takes a difference for an error of the wall clock. Default: the current reading.
+	ReadUptime func() time.Duration
 	// Dial connects to the relay. Default: a Unix stream socket.
 	Dial func(ctx context.Context, socketPath string) (net.Conn, error)
 }
@@ -133,6 +137,9 @@ func (o *Options) applyDefaults(log *sender.Log) {
 	}
 	if o.Now == nil {
 		o.Now = time.Now
+	}
+	if o.ReadUptime == nil {
+		o.ReadUptime = bootclock.ReadUptime
 	}
 	if o.Dial == nil {
 		o.Dial = unixsocket.Dial

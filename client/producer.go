@@ -96,7 +96,7 @@ func (p *producer) startRun(isAfterLoss bool, syncTimeout time.Duration) {
 }
 
 func (p *producer) readStamp(now time.Time) stream.Stamp {
-	return stream.Stamp{TimeMilliseconds: now.UnixMilli(), Boot: p.bootID, UptimeMilliseconds: bootclock.ReadUptime().Milliseconds()}
+	return stream.Stamp{TimeMilliseconds: now.UnixMilli(), Boot: p.bootID, UptimeMilliseconds: p.options.ReadUptime().Milliseconds()}
 }
 
 func (p *producer) writeDueHeartbeat(now time.Time) {

@@ -26,7 +26,7 @@ func (s *eventSender) openSource(pipe *daemonPipe) (err error) {
 	options.EventTypes = s.eventTypes
 	options.Undated = true
 	options.HasBacklog = pipe.hasOldBacklog
-	options.Now = pipe.getTime
+	options.Now, options.ReadUptime = pipe.getTime, pipe.getUptime
 	pipe.log = &s.log
 	pipe.source, err = client.Open(s.socketPath, options)
 	return err

@@ -14,6 +14,7 @@ import (
 	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/splice"
 	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/internal/stream/bootclock"
 	"github.com/kalvane/kalcount/internal/stream/sender"
 )
 
@@ -42,6 +43,8 @@ type daemonPipe struct {
 	splitter     lineSplitter
 	// readAt is the time after the latest read, or zero before the first. partialReadAt is that of an incomplete line's start.
 	readAt, partialReadAt time.Time
+	// readUptime belongs to readAt. It is read first, so that sendEvents notices a stall between the two.
+	readUptime time.Duration
 }
 
 // getTime dates a heartbeat by the read before it, so that a stall between the two cannot make it a round's cut.
@@ -50,6 +53,14 @@ func (p *daemonPipe) getTime() time.Time {
 		return time.Now()
 	}
 	return p.readAt
+}
+
+// getUptime belongs to getTime. With a later uptime, the relay would correct the date to the end of the stall.
+func (p *daemonPipe) getUptime() time.Duration {
+	if p.readAt.IsZero() {
+		return bootclock.ReadUptime()
+	}
+	return p.readUptime
 }
 
 // hasOldBacklog reports whether the pipe has data, and was created or last read over maxBacklogAge ago. A splice
@@ -112,6 +123,7 @@ func computeHeartbeatDelay(previous, now time.Time) time.Duration {
 // before the call. It returns io.EOF at an end between two events.
 func (p *daemonPipe) forwardLines(buffer []byte, isHeartbeatDue bool) (isComplete bool, err error) {
 	size, readErr := readPending(p.descriptor, buffer)
+	p.readUptime = bootclock.ReadUptime()
 	p.readAt = time.Now()
 	data := buffer[:size]
 	if p.terminal != nil {
