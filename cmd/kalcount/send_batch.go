@@ -51,6 +51,7 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 		return s.explainUnsentBatch(err)
 	}
 	defer input.close()
+	defer runfile.TouchDirectory(s.socketPath)
 	hasOwnID, givenID := s.batchIDPath != "" || s.batchID != "", s.batchID
 	attempt, err := s.openAttempt(input)
 	if errors.Is(err, runfile.ErrCommitted) {
@@ -79,7 +80,7 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 		}
 		s.log.FlushEntries()
 		s.stderr.flushBriefly()
-		if isAttemptUsed {
+		if runfile.TouchDirectory(s.socketPath); isAttemptUsed {
 			attempt.MarkAnswered()
 		}
 	})

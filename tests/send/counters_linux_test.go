@@ -64,3 +64,22 @@ func TestTotalsOfSendDoNotShowTheSizeOfItsInput(t *testing.T) {
 		})
 	}
 }
+
+// A job may send one form if it has events, and another if it has none.
+func TestEveryFormOfABatchChangesTheTimeOfTheRunDirectory(t *testing.T) {
+	t.Parallel()
+	path := writeFile(t, firstEvent)
+	for _, arguments := range [][]string{{path}, {os.DevNull}, {"--batch-id-file", "id", path}, {"--", "true"}} {
+		for expectedStatus, relay := range []*streamtest.Relay{startRelay(t), streamtest.NewRelay(t)} {
+			directory, oldTime := runfile.GetDirectory(relay.SocketPath), time.Unix(1, 0)
+			assert.RequireNoError(t, os.Chtimes(directory, oldTime, oldTime))
+			timeout := []string{"1m", "10ms"}[expectedStatus]
+			startSend(t, relay, append([]string{"--timeout", timeout}, arguments...)...).expectExit(expectedStatus)
+			info, err := os.Stat(directory)
+			assert.RequireNoError(t, err)
+			if info.ModTime().Equal(oldTime) {
+				t.Errorf("%q with the exit status %d has left the directory's modification time", arguments, expectedStatus)
+			}
+		}
+	}
+}

@@ -188,6 +188,15 @@ func FinishAttempts(socketPath, batchID string) {
 	}
 }
 
+// TouchDirectory changes the run directory's times as an Attempt does. Every batch calls it, because a job may send a file only if it has
+// events, and the times would then show the last of those.
+func TouchDirectory(socketPath string) {
+	path := joinPath(GetDirectory(socketPath), attemptPrefix+"touch")
+	// Without access, an Attempt changes no time either. The removal also takes the entry of a killed process.
+	_ = os.Symlink("1", path)
+	_ = os.Remove(path)
+}
+
 func (a *Attempt) hasOverlap() bool {
 	_, err := os.Lstat(a.file.Name() + overlapSuffix)
 	return err == nil
