@@ -229,8 +229,7 @@ func (s *supervisor) sendReport(report childReport) {
 
 func (s *supervisor) reapChildren() {
 	for {
-		var status syscall.WaitStatus
-		switch processID, err := syscall.Wait4(-1, &status, syscall.WNOHANG, nil); {
+		switch processID, status, mayHaveOutput, err := s.orphans.reapChild(); {
 		case err != nil:
 			s.sendReport(childReport{Kind: allWritersReaped})
 			return
@@ -238,9 +237,8 @@ func (s *supervisor) reapChildren() {
 			return
 		case processID == s.commandID:
 			s.commandID = 0
-			s.orphans.removeChild(processID)
 			s.sendReport(childReport{Kind: commandExited, Status: status})
-		case s.orphans.removeChild(processID) && status != 0:
+		case mayHaveOutput && status != 0:
 			s.sendReport(childReport{Kind: orphanFailed, ProcessID: processID, Status: status})
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,15 +29,22 @@ const (
 
 // orphanScanner finds out which descendants can write to the command's output, which only a running process shows.
 type orphanScanner struct {
-	// outputName is the target of the output's links in /proc.
-	outputName string
+	// outputName and errorName are the targets of the links in /proc to the output and to standard error.
+	outputName, errorName string
 	// isDescendant has the listed processes whose ancestry is known. It belongs to the goroutine of scanDescendants.
 	isDescendant map[int]bool
 
-	// mutex is not held during a system call, because each heartbeat waits for removeChild.
+	// mutex is not held during a system call, because each heartbeat waits for reapChild.
 	mutex sync.Mutex
-	// remainingScans has each descendant that a scan has seen running, by its process ID. It is 0 for one that lacks the output.
-	remainingScans map[int]int
+	// observations has each descendant that a scan has seen running, by its process ID.
+	observations map[int]observation
+}
+
+type observation struct {
+	// startTime tells the process from a later one with its ID.
+	startTime string
+	// remainingScans is 0 for a process that lacks the output.
+	remainingScans int
 }
 
 // adoptOrphans makes the command's orphans children of this process, which so learns their exit statuses. It precedes the command's start.
@@ -48,7 +56,8 @@ func adoptOrphans() *orphanScanner {
 
 // newOrphanScanner takes no existing process for a descendant.
 func newOrphanScanner(outputName string) *orphanScanner {
-	s := &orphanScanner{outputName: outputName, remainingScans: map[int]int{}, isDescendant: map[int]bool{}}
+	s := &orphanScanner{outputName: outputName, observations: map[int]observation{}, isDescendant: map[int]bool{}}
+	s.errorName, _ = os.Readlink("/proc/self/fd/2") // Without it, every pipe may lead to the output.
 	for processID := range listProcesses() {
 		s.isDescendant[processID] = false
 	}
@@ -76,20 +85,21 @@ func listProcesses() (isListed map[int]bool) {
 func (s *orphanScanner) scanDescendants(commandID int) {
 	s.findDescendants(commandID)
 	s.mutex.Lock()
-	maps.DeleteFunc(s.remainingScans, func(processID, _ int) bool { return !s.isDescendant[processID] })
-	previousCounts := maps.Clone(s.remainingScans)
+	maps.DeleteFunc(s.observations, func(processID int, _ observation) bool { return !s.isDescendant[processID] })
+	observations := maps.Clone(s.observations)
 	s.mutex.Unlock()
 	for processID, isDescendant := range s.isDescendant {
-		remaining, isKnown := previousCounts[processID]
-		if !isDescendant || processID == commandID || isKnown && remaining == 0 {
+		previous, isKnown := observations[processID]
+		if !isDescendant || processID == commandID || isKnown && previous.remainingScans == 0 {
 			continue
 		}
+		current := observation{readStartTime(processID), max(previous.remainingScans-1, 0)}
 		if hasOutput, isVisible := s.checkOutput(strconv.Itoa(processID)); isVisible {
-			if remaining = max(remaining-1, 0); hasOutput {
-				remaining = exemptingScanCount
+			if hasOutput {
+				current.remainingScans = exemptingScanCount
 			}
 			s.mutex.Lock()
-			s.remainingScans[processID] = remaining
+			s.observations[processID] = current
 			s.mutex.Unlock()
 		}
 	}
@@ -122,14 +132,19 @@ func (s *orphanScanner) findDescendants(commandID int) {
 	}
 }
 
-// readParentID fails for a process that has been reaped.
-func readParentID(processID int) (parentID int, err error) {
-	var state string
+// readStatusField returns "" for a process that has been reaped. index counts from the field of /proc/ID/stat after the command's
+// name, which can have any characters.
+func readStatusField(processID, index int) string {
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", processID))
-	// The fields follow the command's name, which can have any characters.
-	_, err = fmt.Sscan(string(text[bytes.LastIndexByte(text, ')')+1:]), &state, &parentID)
-	return parentID, err
+	if fields := bytes.Fields(text[bytes.LastIndexByte(text, ')')+1:]); index < len(fields) {
+		return string(fields[index])
+	}
+	return ""
 }
+
+func readParentID(processID int) (int, error) { return strconv.Atoi(readStatusField(processID, 1)) }
+
+func readStartTime(processID int) string { return readStatusField(processID, 19) }
 
 // checkAncestry reports whether the process is a descendant. That never changes, because this process adopts the orphans.
 func (s *orphanScanner) checkAncestry(processID int, readParentID func(processID int) (int, error)) bool {
@@ -148,14 +163,15 @@ func (s *orphanScanner) checkAncestry(processID int, readParentID func(processID
 	return isDescendant
 }
 
-// checkOutput also takes a pipe as standard output for the output, to which it can lead. isVisible is false for a process that is
-// exiting, or that hides its descriptors.
+// checkOutput also takes a pipe as standard output for the output, to which it can lead, unless it is the standard error of send. isVisible
+// is false for a process that is exiting, or that hides its descriptors.
 func (s *orphanScanner) checkOutput(processID string) (hasOutput, isVisible bool) {
 	directory := "/proc/" + processID + "/"
 	isOutput := func(descriptor string) bool {
 		target, _ := os.Readlink(directory + "fd/" + descriptor) // The descriptor may be closed by now.
+		mayLeadToOutput := descriptor == "1" && strings.HasPrefix(target, "pipe:") && target != s.errorName
 		// A terminal is deleted with its reading end.
-		return strings.TrimSuffix(target, " (deleted)") == s.outputName || descriptor == "1" && strings.HasPrefix(target, "pipe:")
+		return strings.TrimSuffix(target, " (deleted)") == s.outputName || mayLeadToOutput
 	}
 	// A worker can have thousands of descriptors.
 	if isOutput("1") {
@@ -168,13 +184,31 @@ func (s *orphanScanner) checkOutput(processID string) (hasOutput, isVisible bool
 	return hasOutput, listErr == nil && exitErr == nil
 }
 
-// removeChild forgets a child that has been reaped, and reports whether it may have had the output until its end.
+// reapChild returns the processID 0 if no child has exited, and an error if none is left. mayHaveOutput is about the child's end.
+func (s *orphanScanner) reapChild() (processID int, status syscall.WaitStatus, mayHaveOutput bool, err error) {
+	var info unix.Siginfo
+	// WNOWAIT keeps the child's start time readable.
+	if err := unix.Waitid(unix.P_ALL, 0, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil); err != nil || info.Signo == 0 {
+		return 0, 0, false, err
+	}
+	// Siginfo does not export si_pid, which starts a union with the alignment of a pointer.
+	processID = int((*struct {
+		_         [3]int32
+		_         [0]uintptr
+		processID int32
+	})(unsafe.Pointer(&info)).processID)
+	mayHaveOutput = s.removeChild(processID)
+	processID, err = syscall.Wait4(processID, &status, syscall.WNOHANG, nil)
+	return processID, status, mayHaveOutput, err
+}
+
+// removeChild forgets a child that is about to be reaped, and reports whether it may have had the output until its end.
 func (s *orphanScanner) removeChild(processID int) bool {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	remaining, isKnown := s.remainingScans[processID]
-	delete(s.remainingScans, processID)
-	return remaining > 0 || !isKnown
+	latest, isKnown := s.observations[processID]
+	delete(s.observations, processID)
+	s.mutex.Unlock()
+	return !isKnown || latest.remainingScans > 0 || latest.startTime != readStartTime(processID)
 }
 
 // hasWriter reports whether a descendant may still write to the output. It scans twice, because a process can fork and exit during one scan.
@@ -188,8 +222,7 @@ func (s *orphanScanner) hasWriter() bool {
 // scanForWriter looks for a descendant that has the output, or whose standard output is a pipe that no descendant reads. That pipe may
 // have led to the output, through a filter that has ended at a failed write. It is true in any doubt.
 func (s *orphanScanner) scanForWriter() bool {
-	errorName, _ := os.Readlink("/proc/self/fd/2")
-	isRead := map[string]bool{errorName: true}
+	isRead := map[string]bool{s.errorName: true}
 	var outputPipes []string
 	for processID := range listDescendants {
 		directory := "/proc/" + processID + "/fd/"

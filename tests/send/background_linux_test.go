@@ -1,6 +1,7 @@
 package send_test
 
 import (
+	"io"
 	"os"
 	"os/exec"
 	"syscall"
@@ -159,4 +160,30 @@ func TestBlockedScanDelaysNoHeartbeat(t *testing.T) {
 	relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Heartbeats) > initialCount+3 })
 	send.writeInput("\n").expectExit(0)
 	relay.GetRecord().ExpectComplete(t)
+}
+
+// The supervisor is paused, so no scan lies between the end of the exempt helper and that of the writer with its ID.
+func TestWriterWithTheIDOfAnExemptHelperFailsAJob(t *testing.T) {
+	t.Parallel()
+	const launcher, setLastID = "unshare --pid --fork --mount-proc ", " >/proc/sys/kernel/ns_last_pid"
+	if exec.Command("sh", "-c", launcher+"sh -c 'echo 9"+setLastID+"'").Run() != nil {
+		t.Skip("it needs a PID namespace")
+	}
+	const job = `sleep 600 >/dev/null & helper=$!; sleep 2; kill -STOP $PPID; kill $helper; wait; ` +
+		`(echo $((helper - 1))` + setLastID + `; sh -c 'kill -KILL $$' &); sleep 1; kill -CONT $PPID`
+	relay := startRelay(t)
+	send := prepareSend(t, relay, "--", "sh", "-c", echoFirstEvent+job).prependShell(`set -- ` + launcher + `"$@"`)
+	send.startProcess().expectExit(1, "has not waited for")
+	expectEvents(t, relay)
+}
+
+// The job terminates a helper without waiting for it. The job's own pipe may have events, which it would copy to the output.
+func TestPipeOfAHelperMayLeadToTheOutputUnlessItIsStandardError(t *testing.T) {
+	t.Parallel()
+	for expectedStatus, startHelper := range []string{"sleep 600 >&2 &", "exec 3< <(exec sleep 600);"} {
+		send := prepareSend(t, startRelay(t), "--", "bash", "-c", startHelper+` exec sh -c "sleep 3; kill $!; exec sleep 1"`)
+		// exec.Cmd copies to another writer than a file through a pipe.
+		send.command.Stderr = struct{ io.Writer }{send.command.Stderr}
+		send.startProcess().expectExit(expectedStatus)
+	}
 }

@@ -9,8 +9,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/stream/runfile"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
 )
 
