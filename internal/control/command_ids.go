@@ -201,7 +201,7 @@ type commandExchange struct {
 	// state is a node.CommandState. problem explains node.WithholdsChanges.
 	state   atomic.Int32
 	problem atomic.Pointer[node.Problem]
-	// hasDraft is set once the tally has sent this node a draft.
+	// hasDraft is set once the node has received a draft, or has prevented one by mayWithholdLongerRound.
 	hasDraft atomic.Bool
 	// storeMutex serializes the calls of AnswerCommandIDRequest.
 	storeMutex sync.Mutex
@@ -223,6 +223,16 @@ type commandExchange struct {
 // GetCommandState is that of node.Settings.
 func (r *Replicator) GetCommandState() node.CommandState {
 	return node.CommandState(r.commands.state.Load())
+}
+
+// mayWithholdLongerRound reports whether the node must give no key for request yet. With its key the other keepers sign the draft,
+// and then refuse the shorter rounds of the measurement in use, to which node.WithholdsChanges returns.
+func (r *Replicator) mayWithholdLongerRound(request *protocol.RoundKeyRequest) bool {
+	if r.GetCommandState() != node.MayLackCommand {
+		return false
+	}
+	requested, inUse := node.FindApproved(r.Ledger.GetApprovals().Measurements, request.Measurement), r.Ledger.GetUsage(approval.Measurement).Witness
+	return requested != nil && inUse != nil && requested.Schedule.RoundDuration > inUse.Measurement.Schedule.RoundDuration
 }
 
 // PollCommandIDs exchanges the IDs with each process of another collector once, and again after a command. It then obtains the commands

@@ -75,6 +75,10 @@ func (r *Replicator) answerRequest(peer identity.PublicKey, request protocol.Mes
 	if _, isDraft := request.(*protocol.DescribeRequest); isDraft && r.Ledger.IsCollector(peer) {
 		r.commands.hasDraft.Store(true)
 	}
+	if keyRequest, isKeyRequest := request.(*protocol.RoundKeyRequest); isKeyRequest && r.Ledger.IsCollector(peer) && r.mayWithholdLongerRound(keyRequest) {
+		r.commands.hasDraft.Store(true)
+		return protocol.Refuse(protocol.Unavailable, "keeper is catching up")
+	}
 	if idRequest, isIDRequest := request.(*protocol.CommandIDRequest); isIDRequest && r.Ledger.IsCollector(peer) {
 		r.commands.storeMutex.Lock()
 		defer r.commands.storeMutex.Unlock()

@@ -106,8 +106,9 @@ func (l *Ledger) MaySignFiles(approvals node.Settings, id protocol.RoundID, meas
 		if usage.Digest == digest && usage.IsSigned {
 			return true
 		}
-		isCurrent := usage.Digest == digest || !approvals.AwaitsSiblings
-		return isCurrent && !mayLackCommand && (approvals.IsStillApproved == nil || approvals.IsStillApproved(kind, digest))
+		// An incoming collector changes nothing by signing the file in use.
+		isCurrent := usage.Digest == digest || !approvals.AwaitsSiblings && !mayLackCommand
+		return isCurrent && (approvals.IsStillApproved == nil || approvals.IsStillApproved(kind, digest))
 	}
 	return maySign(approval.Measurement, measurementDigest) && maySign(approval.Roster, rosterDigest)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
@@ -94,18 +95,47 @@ func (o *operator) commitReplacementOfLastKeeper() {
 }
 
 func TestIncomingKeeperSignsWithoutALinkToOneCollector(t *testing.T) {
-	var violation error
 	runProcedure(t, 0, func(o *operator) {
 		o.waitForPublication()
 		o.hasFaults = true
 		o.commitReplacementOfLastKeeper()
 		h := o.collectors[3].nodes[0]
 		o.addPartition(time.Hour, func(caller, callee *host, _ bool) bool { return caller == h && callee.role == tallyRole })
-		if !o.waitForPublication() && h.settings.ReadCommandState() != node.HasEveryCommand {
-			violation = errors.New("the successor has no result")
+		if !o.waitForPublication() {
+			t.Error("the successor has no result")
 		}
 	})
-	knownissue.ExpectFailure(t, "new-keeper-link-stops-successor", violation, "has no result")
+}
+
+// The keeper restarts just before the first long round is described, and cannot dial the last keeper from then on.
+func TestRestartWithoutALinkCostsNoRoundAtASwitchToLongerRounds(t *testing.T) {
+	procedure := func(o *operator) {
+		o.waitForPublication()
+		o.hasFaults = true
+		duration, longer := o.schedule.RoundDuration, o.schedule
+		longer.RoundDuration *= 10
+		o.addFile(approval.Measurement, o.formatMeasurement(longer, 1))
+		seconds := int64(longer.RoundDuration / time.Second)
+		switchTime := convertTick((firstStart.Add(o.now+5*duration).Unix()/seconds + 1) * seconds)
+		o.Sleep(switchTime - 5*duration - o.now)
+		o.approveEverywhere(o.files[len(o.files)-1])
+		o.Sleep(switchTime - duration - 4*time.Second - o.now)
+		h := o.collectors[1].nodes[0]
+		h.stop(time.Second, false)
+		o.addPartition(time.Hour, func(caller, callee *host, _ bool) bool { return caller == h && callee.collector == o.collectors[4] })
+		o.Sleep(switchTime + 6*duration - o.now)
+		for start := switchTime; start < switchTime+4*duration; start += duration {
+			if o.results[protocol.RoundID(firstStart.Add(start).Unix())] == nil {
+				t.Errorf("the round at %s after the switch has no result", start-switchTime)
+			}
+		}
+	}
+	s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{
+		name: "longer rounds", layout: newSmallLayout(1, 1, 1, 1, 1), plan: func(s *simulator) { s.createOperators().startProcedure(time.Second, procedure) },
+	}})
+	if s.violation != "" {
+		t.Error(s.violation)
+	}
 }
 
 // No other collector answers the restore.
