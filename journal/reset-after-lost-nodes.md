@@ -38,7 +38,6 @@ By induction, each slot that has stored a withdrawal has it or a later reset. No
 - After a restore of a collector of three nodes, the first `node replace` drops what the operator has repeated. The runbook repeats decisions last.
 - After each reset, a collector that follows rosters needs one `approve`, and the network keeps its roster until then.
 - A restore cannot take over the IDs of a collector that does not answer. If only that one has an ID, the node resets again at its return.
-- Of two dropped files of one kind, only one can be repeated: the second command withdraws the first, as any repeated approval does.
 - A node that has not reached every other collector since its start keeps the network on the files in use. A successor without every endorsement waits for it.
 - An image drops what is pending even if the lost command was no withdrawal.
 - A command waits up to 3 s longer beside a silent collector. Each adds 9 bytes to a record for good, and each reset about 30.

@@ -1,8 +1,8 @@
 package admin
 
 import (
-	"errors"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,21 +11,37 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/follow"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/installed/installedtest"
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
-func TestTwoDroppedApprovalsCanBothBeRepeated(t *testing.T) {
-	cfg := configtest.NewNode(t, config.Keeper, 1)
-	installedtest.RecordUsage(t, cfg, approval.Roster, approval.Version{Digest: parseTestRoster(t, 12).ComputeDigest()}, nil)
-	installedtest.ApproveRosters(t, cfg, 13, 14)
-	restored := restoreCopy(t, cfg, io.Discard)
-	installedtest.ApproveRosters(t, restored, 13, 14)
-	var violation error
-	if countRosters(t, restored) < 3 {
-		violation = errors.New("the second approval has withdrawn the first")
+// Each roster is named by its number of relays. 12 is in use, and a restore has dropped 13 and 14.
+func TestDroppedApprovalsCanBeRepeatedInTheirOrder(t *testing.T) {
+	for _, test := range []struct{ approved, expected []int }{
+		{[]int{13, 14}, []int{12, 13, 14}},
+		{[]int{13, 14, 14}, []int{12, 13, 14}},
+		{[]int{13, 14, 13}, []int{12, 13}},
+		{[]int{13, 14, 12}, []int{12}},
+		{[]int{14, 13}, []int{12, 13}},
+		{[]int{14, 13, 14}, []int{12, 14}},
+		{[]int{15, 14}, []int{12, 14}},
+	} {
+		cfg := configtest.NewNode(t, config.Keeper, 1)
+		installedtest.RecordUsage(t, cfg, approval.Roster, approval.Version{Digest: parseTestRoster(t, 12).ComputeDigest()}, nil)
+		installedtest.ApproveRosters(t, cfg, 13, 14)
+		restored := restoreCopy(t, cfg, io.Discard)
+		installedtest.ApproveRosters(t, restored, test.approved...)
+		settings, err := installed.LoadSettings(restored)
+		assert.RequireNoError(t, err)
+		var actual []int
+		for _, signable := range settings.Rosters {
+			actual = append(actual, len(signable.Content.Relays))
+		}
+		if !slices.Equal(actual, test.expected) {
+			t.Errorf("after the approvals of %v the collector signs %v, expected %v", test.approved, actual, test.expected)
+		}
 	}
-	knownissue.ExpectFailure(t, "repeated-approvals-withdraw-each-other", violation, "has withdrawn the first")
 }
 
 func TestOneWrongClockAtAnApprovalDelaysNoSignedRoster(t *testing.T) {

@@ -100,13 +100,22 @@ func (l Log) Append(entry Entry, inUse Version) Log {
 	l = slices.Clone(l)
 	for index, other := range l {
 		entry.Epoch, entry.Sequence = max(entry.Epoch, other.Epoch), other.Sequence+1
-		mayBeLater := index > firstIndex || other.KnownDigest == entry.Digest || other.IsConcurrent && !entry.IsFollowed()
+		mayBeLater := index > firstIndex && !l.restoresEarlierEntry(index, entry.Digest) || other.KnownDigest == entry.Digest || other.IsConcurrent && !entry.IsFollowed()
 		if mayBeLater && entry.withdraws(other) {
 			l[index].IsWithdrawn = true
 		}
 	}
 	l = append(l, entry)
 	return l.dropOldEntries(l)
+}
+
+// restoresEarlierEntry reports whether the entry at index repeats a dropped approval that has preceded the first one of digest, while
+// each approval of digest was dropped too. It then keeps its position, so that all dropped files can be repeated in their order.
+func (l Log) restoresEarlierEntry(index int, digest codec.Digest) bool {
+	firstIndex := slices.IndexFunc(l, func(entry Entry) bool { return entry.Digest == digest })
+	isOriginal := func(entry Entry) bool { return entry.Digest == l[index].Digest && entry.isDropped() }
+	isKept := func(entry Entry) bool { return entry.Digest == digest && !entry.isDropped() }
+	return firstIndex >= 0 && slices.ContainsFunc(l[:firstIndex], isOriginal) && !slices.ContainsFunc(l[:index], isKept)
 }
 
 // Replace is Append for an edit of a file whose content had the digest previous. It withdraws that content.

@@ -24,6 +24,8 @@ type approvalRecord struct {
 	// idHolders holds the addresses that have confirmed the ID of that withdrawal. hasImage is set if an image has followed it.
 	idHolders []string
 	hasImage  bool
+	// imagedApprovalAt is the beganAt of the file's first approval that an image has followed, or never. A reset may have dropped that.
+	imagedApprovalAt time.Duration
 	// isConfirmed is set if every command for the file has succeeded. A failed one may take effect at any later time.
 	isConfirmed bool
 	// isStored is set from a success until the collector loses a disk.
@@ -79,7 +81,10 @@ func newCommandOracle(generations network.Generations) commandOracle {
 // beginApproval returns the function that takes the outcome of the command.
 func (o *operators) beginApproval(c *collector, file *approvedFile) func(_ error, idHolders []string) {
 	previous := o.approvals[decisionKey{c, file.digest}]
-	record := &approvalRecord{beganAt: o.now, withdrawnAt: never}
+	record := &approvalRecord{beganAt: o.now, withdrawnAt: never, imagedApprovalAt: never}
+	if previous != nil {
+		record.imagedApprovalAt = previous.imagedApprovalAt
+	}
 	o.approvals[decisionKey{c, file.digest}] = record
 	return func(err error, idHolders []string) {
 		record.isStored = err == nil
@@ -90,7 +95,8 @@ func (o *operators) beginApproval(c *collector, file *approvedFile) func(_ error
 		for _, other := range o.files {
 			later := o.approvals[decisionKey{c, other.digest}]
 			isBetween := later != nil && previous.beganAt < later.beganAt && later.beganAt < record.beganAt
-			if other.kind == file.kind && isBetween {
+			keepsPosition := isBetween && previous.hasImage && later.imagedApprovalAt < previous.beganAt
+			if other.kind == file.kind && isBetween && !keepsPosition {
 				if later.withdrawnAt == never {
 					later.withdrawnAt, later.idHolders, later.hasImage = o.now, idHolders, false
 				}
@@ -105,7 +111,7 @@ func (o *operators) recordOldDisk(c *collector) {
 	o.hasOldDisk[c] = true
 	for key, record := range o.approvals {
 		if key.collector == c {
-			record.hasImage = true
+			record.hasImage, record.imagedApprovalAt = true, min(record.imagedApprovalAt, record.beganAt)
 		}
 	}
 }
