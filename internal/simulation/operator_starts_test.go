@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -138,20 +139,31 @@ func TestRestartWithoutALinkCostsNoRoundAtASwitchToLongerRounds(t *testing.T) {
 	}
 }
 
-// No other collector answers the restore.
+// No other collector answers the restore. The ID that they store is ahead of those of the commands that follow it.
 func TestApprovalAfterARestoreOutlivesTheReturnOfAnotherCollector(t *testing.T) {
-	var violation error
 	runProcedure(t, 0, func(o *operator) {
 		o.waitForPublication()
 		o.hasFaults = true
 		h := o.collectors[1].nodes[0]
 		backup, files := h.takeBackup(), h.files
-		o.requireSuccess(o.approveFile(h.collector, o.files[4]))
+		for _, index := range []int{4, 0, 4} {
+			o.requireSuccess(o.approveFile(h.collector, o.files[index]))
+		}
 		o.restoreNodes(backup, files, 10*time.Second, h)
 		o.requireSuccess(o.approveFile(h.collector, o.files[2]))
 		if o.Sleep(20 * time.Second); !slices.Contains(h.files.approvals[approval.Measurement].ListSignable(), o.files[2].digest) {
-			violation = errors.New("a second reset has dropped the approval")
+			t.Error("a second reset has dropped the approval")
 		}
 	})
-	knownissue.ExpectFailure(t, "returning-collector-causes-second-reset", violation, "has dropped the approval")
+}
+
+func TestResetStandsInForNoLaterWithdrawal(t *testing.T) {
+	err := runImageScenario(t, imageScenario{"restore", func(o *operator, c *collector, takeImages, revert func()) bool {
+		o.hasFaults = true
+		h := c.nodes[0]
+		o.restoreNodes(h.takeBackup(), h.files, time.Second, h)
+		o.waitForPublication()
+		return withdrawFileBetween(o, c, takeImages, revert)
+	}}, 1, 1)
+	assert.RequireNoError(t, err)
 }
