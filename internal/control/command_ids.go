@@ -160,12 +160,13 @@ func (n *Node) publishCommandIDs(generations network.Generations, own network.Co
 		nodeCounts[key]++
 	}
 	for key, nodeCount := range nodeCounts {
-		if isMajority(nodeCount, slots[key]) {
+		if isMajority(nodeCount, slots[key]) && generations.GetLatest().HasCollector(key) {
 			return
 		}
 	}
 	if isWithdrawal {
-		fmt.Fprintln(n.Output, "No other collector answers with most of its nodes. Until this node runs and reaches one, an image of its disk would undo this command.")
+		fmt.Fprintln(n.Output, "No other collector that stays in the network answers with most of its nodes. "+
+			"Until this node runs and reaches one, an image of its disk would undo this command.")
 	}
 }
 
@@ -231,8 +232,9 @@ type commandExchange struct {
 	sent map[string]codec.Digest
 	// missing holds the IDs in the answers that this node's records lack.
 	missing []protocol.CommandID
-	// hasAsked is set once hasAskedEveryCollector has held for a generation.
-	hasAsked bool
+	// hasAsked is set once hasAskedEveryCollector has held for the first generation that lists this collector and has not ended.
+	// hasAskedForcedSuccessor is set while it holds for the latest one, if that lacks an endorsement.
+	hasAsked, hasAskedForcedSuccessor bool
 	// lastFailure describes the latest request without an answer.
 	lastFailure string
 	// checkedAt is the uptime from which the sync timeout of node.MayLackCommand counts.
@@ -292,7 +294,8 @@ func (r *Replicator) PollCommandIDs() error {
 // listMissingCommands says why the node signs no change, if it has one.
 func (r *Replicator) listMissingCommands() []node.Problem {
 	settings := r.Ledger.GetEnvironment().GetSettings()
-	hasChange := len(settings.Measurements) > 1 || len(settings.Rosters) > 1 || settings.Generations.GetLatest().Start > max(r.Ledger.GetProgress().Descriptor, settings.Generations[0].Start)
+	hasNewSuccessor := settings.Generations.GetLatest().Start > max(r.Ledger.GetProgress().Descriptor, settings.Generations[0].Start)
+	hasChange := len(settings.Measurements) > 1 || len(settings.Rosters) > 1 || hasNewSuccessor && r.GetCommandState() != node.WithholdsFiles
 	if problem := r.commands.problem.Load(); problem != nil && (hasChange || problem == missingCommandProblem) {
 		return []node.Problem{*problem}
 	}
@@ -332,6 +335,9 @@ func (r *Replicator) updateCommandState() {
 			Kind:        node.CatchingUp,
 			Description: "This node signs no new file or successor until it has asked every other collector for this one's commands." + c.lastFailure,
 			Action:      "Let this node reach most nodes of each other collector.",
+		}
+		if c.hasAskedForcedSuccessor {
+			state = node.WithholdsFiles
 		}
 	}
 	c.problem.Store(problem)
@@ -373,13 +379,10 @@ func (r *Replicator) exchangeWithReachableNodes() error {
 			c.missing = append(c.missing, a.response.IDs...)
 		}
 	}
-	// Only a successor that the operator has installed by hand excuses a present collector, which is then gone.
-	endorsed, isListedEarlier := r.Ledger.GetEndorsedGenerations(), false
-	for index, generation := range active {
-		isForced := !endorsed.IsCommitted(len(generations) - len(active) + index)
-		c.hasAsked = c.hasAsked || (isForced || !isListedEarlier) && r.hasAskedEveryCollector(generation)
-		isListedEarlier = isListedEarlier || generation.HasCollector(key)
+	if index := slices.IndexFunc(active, func(generation *network.Generation) bool { return generation.HasCollector(key) }); index >= 0 {
+		c.hasAsked = c.hasAsked || r.hasAskedEveryCollector(active[index])
 	}
+	c.hasAskedForcedSuccessor = !r.Ledger.GetEndorsedGenerations().IsCommitted(len(generations)-1) && r.hasAskedEveryCollector(generations.GetLatest())
 	// While a collector is down no round is described, so the time until then must not make the node withhold its changes.
 	isDown := func(other network.Collector) bool {
 		return other.PublicKey != key && !r.Ledger.IsReachable(other.PublicKey)

@@ -62,7 +62,7 @@ func (l *Ledger) GetApprovals() node.Settings {
 	if usage := l.usages[approval.Measurement]; usage.Witness != nil {
 		approvals.Measurements = listSignable(settings.Measurements, settings.Bases[approval.Measurement], usage, &usage.Witness.Measurement)
 		approvals.Rosters = listSignable(settings.Rosters, settings.Bases[approval.Roster], l.usages[approval.Roster], l.rosterInUse)
-		if settings.ReadCommandState() == node.WithholdsChanges {
+		if !settings.ReadCommandState().OffersPendingFiles() {
 			approvals.Measurements = selectInUse(approvals.Measurements, usage)
 			approvals.Rosters = selectInUse(approvals.Rosters, l.usages[approval.Roster])
 		}
@@ -93,10 +93,12 @@ func listSignable[Content any](files []node.Approved[*Content], base approval.Ve
 // MaySignFiles reports whether the node can tell that two files of approvals are not withdrawn. It reads the disk for a file
 // that is not in use. If round id belongs to a successor without a certificate, the same must hold for its installation.
 func (l *Ledger) MaySignFiles(approvals node.Settings, id protocol.RoundID, measurementDigest, rosterDigest codec.Digest) bool {
-	mayLackCommand := approvals.ReadCommandState() != node.HasEveryCommand
+	state := approvals.ReadCommandState()
+	mayLackCommand := state != node.HasEveryCommand
 	if generation := approvals.Generations.FindByRoundStart(int64(id)); generation != approvals.Generations[0] && generation.Start > l.GetProgress().Certificate {
 		// A committed successor cannot be withdrawn, so it waits for no collector that stays unreachable.
-		isExempt := approvals.ReadCommandState() == node.WithholdsChanges && l.GetEndorsedGenerations().IsCommitted(slices.Index(approvals.Generations, generation))
+		isExempt := state == node.WithholdsFiles ||
+			state == node.WithholdsChanges && l.GetEndorsedGenerations().IsCommitted(slices.Index(approvals.Generations, generation))
 		if mayLackCommand && !isExempt || approvals.IsStillInstalled != nil && !approvals.IsStillInstalled(generation.ComputeDigest()) {
 			return false
 		}

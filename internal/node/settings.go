@@ -46,14 +46,20 @@ type Settings struct {
 // CommandState says whether the other collectors may know a command of this one that the node lacks.
 type CommandState int32
 
-// The values of CommandState. In the first two the node signs no change.
+// The values of CommandState. Only in the last does the node sign a new file.
 const (
 	// MayLackCommand lasts for a sync timeout at most. The node still offers its pending files, so that a restart delays none.
 	MayLackCommand CommandState = iota
 	// WithholdsChanges follows. The node offers only the files in use, so that rounds go on.
 	WithholdsChanges
+	// WithholdsFiles is WithholdsChanges once the collectors of a successor without every endorsement have answered. The node signs
+	// that successor's rounds, since a collector that it removes may be gone for good.
+	WithholdsFiles
 	HasEveryCommand
 )
+
+// OffersPendingFiles reports whether the node tells the tally of files that are not in use.
+func (s CommandState) OffersPendingFiles() bool { return s == MayLackCommand || s == HasEveryCommand }
 
 // ReadCommandState calls GetCommandState.
 func (s *Settings) ReadCommandState() CommandState {

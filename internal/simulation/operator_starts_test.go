@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestNodeThatStartsLongBeforeAnotherCollectorStillOffersItsPendingFile(t *testing.T) {
@@ -47,7 +45,6 @@ func TestCommittedSuccessorExcusesNoPresentCollectorFromBeingAsked(t *testing.T)
 }
 
 func TestForcedSuccessorExcusesNoPresentCollectorFromBeingAsked(t *testing.T) {
-	var violation error
 	runProcedure(t, 0, func(o *operator) {
 		o.waitForPublication()
 		o.hasFaults = true
@@ -60,10 +57,16 @@ func TestForcedSuccessorExcusesNoPresentCollectorFromBeingAsked(t *testing.T) {
 		h := o.collectors[1].nodes[0]
 		h.stop(time.Second, false)
 		if o.Sleep(8 * time.Second); h.settings.ReadCommandState() == node.HasEveryCommand {
-			violation = errors.New("the keeper signs changes, although it has not asked the leaving keeper")
+			t.Error("the keeper signs changes, although it has not asked the leaving keeper")
+		}
+		start := h.files.network.Generations.GetLatest().Start
+		if o.Sleep(convertTick(start) - time.Second - o.now); h.process.ledger.GetProgress().Descriptor < start {
+			t.Error("the successor's first round is not described")
+		}
+		if o.Sleep(3 * time.Second); h.settings.ReadCommandState() != node.HasEveryCommand {
+			t.Error("the keeper signs no change after the successor's start")
 		}
 	})
-	knownissue.ExpectFailure(t, "successor-skips-collector-with-id", violation, "has not asked the leaving keeper")
 }
 
 func TestRestartedTallyDescribesTheFirstRoundOfASuccessorWithoutTheLeavingKeeper(t *testing.T) {
