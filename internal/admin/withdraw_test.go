@@ -313,7 +313,30 @@ func TestRestoredNodeNeedsAMajorityOnlyToWithdrawAnEndorsementThatCanBeCommitted
 	backupPath := k.createBackup()
 	k.stopNodes(0, 1, 2)
 	k.restoreNode(backupPath)
+	stopNode(k.tally)
 	assert.ExpectError(t, k.installOriginal(), "once they answer or are replaced")
 	storeResult(t, k.loadGenerations(k.path).GetLatest().Start, k.nodes[0])
+	assert.ExpectError(t, k.installOriginal(), "no majority of its nodes answers")
+	startNode(t, k.tally, configtest.NewGenerations()[0].Tally.Address)
 	assert.RequireNoError(t, k.installOriginal())
+}
+
+func TestRestoredKeeperInstallsAFileWithoutItsEndorsementBeforeItsNodesAreReplaced(t *testing.T) {
+	for _, hasOtherSuccessor := range []bool{false, true} {
+		k := newReplicatedKeeper(t)
+		assert.RequireNoError(t, k.endorse(k.nodes[0]))
+		backupPath, path := k.createBackup(), k.originalPath
+		if hasOtherSuccessor {
+			k.path = filepath.Join(t.TempDir(), "other.toml")
+			proposal := Proposal{Entries: []config.Entry{newKeeperEntry("keeper-d", 4)}, RoundsAhead: MinRoundsAhead}
+			assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, k.keeperA, k.path, proposal))
+			assert.RequireNoError(t, k.endorse(k.keeperA, k.keeperB, k.tally))
+			path = k.path
+		}
+		k.stopNodes(0, 1, 2)
+		k.restoreNode(backupPath)
+		assert.RequireNoError(t, k.install(k.nodes[0], path))
+		k.expectGenerations(path, k.nodes[0])
+		k.expectPending(false, k.nodes[0])
+	}
 }

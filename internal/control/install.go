@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/succession"
 )
 
@@ -28,17 +29,18 @@ func (n *Node) Install(generations network.Generations) error {
 		return n.withdrawEndorsement(view, decision)
 	}
 	isWithdrawal := view.Generations.CountCommonGenerations(generations) < len(view.Generations)
+	var withdrawn *network.Generation
 	if decision.Endorsed != nil && generations.FindByRoundStart(decision.Endorsed.Start).ComputeDigest() != decision.Endorsed.ComputeDigest() {
-		decision = succession.Decision{Generations: generations}
-		isWithdrawal = true
+		withdrawn, decision = decision.Endorsed, succession.Decision{Generations: generations}
 	}
-	keepsGenerations := len(view.Generations) == len(generations) && !isWithdrawal
+	keepsGenerations := len(view.Generations) == len(generations) && !isWithdrawal && withdrawn == nil
 	if err := n.storeDecision(&view, decision); err != nil {
 		return err
 	}
 	if err := n.keepLaterAddress(); err != nil {
 		return err
 	}
+	isWithdrawal = isWithdrawal || withdrawn != nil && !n.registerWithdrawalAtTally(view, withdrawn)
 	if err := n.waitForDecision(view, isWithdrawal); err != nil || !keepsGenerations {
 		return err
 	}
@@ -83,12 +85,16 @@ func (n *Node) withdrawEndorsement(view networkView, decision succession.Decisio
 	if err != nil {
 		return err
 	}
-	isOpen := succession.CheckStart(decision.Endorsed, progress.Descriptor) == nil || len(view.Generations) > len(decision.Generations)
+	isOpen, isInstalled := succession.CheckStart(decision.Endorsed, progress.Descriptor) == nil, len(view.Generations) > len(decision.Generations)
 	decision.IsWithdrawn = true
 	if err := n.storeDecision(&view, decision); err != nil {
 		return err
 	}
-	if err := n.waitForDecision(view, isOpen); err != nil {
+	if err := n.keepLaterAddress(); err != nil {
+		return err
+	}
+	needsMajority := isInstalled || isOpen && !n.registerWithdrawalAtTally(view, decision.Endorsed)
+	if err := n.waitForDecision(view, needsMajority); err != nil {
 		return err
 	}
 	if !isTally {
@@ -100,7 +106,25 @@ func (n *Node) withdrawEndorsement(view networkView, decision succession.Decisio
 	if err := n.storeDecision(&view, succession.Decision{Generations: decision.Generations}); err != nil {
 		return err
 	}
-	return n.waitForDecision(view, isOpen)
+	return n.waitForDecision(view, needsMajority)
+}
+
+// registerWithdrawalAtTally stands in for the lost siblings of a restored keeper. It reports whether a majority of the tally's nodes has
+// stored the ID of the latest command, so that checkNetworkCommands refuses to commit withdrawn even if those siblings still run.
+func (n *Node) registerWithdrawalAtTally(view networkView, withdrawn *network.Generation) bool {
+	tally, err := n.resolveCollector(view.Generations, view.Generations.FindByRoundStart(withdrawn.Start-1).Tally.PublicKey)
+	if err != nil || tally.PublicKey == n.Key.Public() || n.HasStarted() || findUnresponsiveMajority(view.own, view.siblings) == nil {
+		return false
+	}
+	id := protocol.CommandID{Record: networkRecord, Value: slices.Max(view.CommandIDs)}
+	request := &protocol.CommandIDRequest{Collector: n.Key.Public(), IDs: []protocol.CommandID{id.Sign(n.Key)}}
+	var slots []int
+	for _, a := range askNodes[protocol.CommandIDResponse](n, tally, request) {
+		if a.err == nil {
+			slots = append(slots, a.slot)
+		}
+	}
+	return canSignRound(tally, slots)
 }
 
 // askTally fails if a node of the tally has committed a successor of decision.Generations, or is committing decision.Endorsed.

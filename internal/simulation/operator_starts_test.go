@@ -170,3 +170,24 @@ func TestResetStandsInForNoLaterWithdrawal(t *testing.T) {
 	}}, 1, 1)
 	assert.RequireNoError(t, err)
 }
+
+// The keeper's three nodes still run, and the restored copy cannot reach them.
+func TestWithdrawalAtARestoredKeeperPreventsTheCommitBesideItsSilentNodes(t *testing.T) {
+	err := runImageScenario(t, imageScenario{"restored copy", func(o *operator, c *collector, _, _ func()) bool {
+		generations := o.proposeMove(o.collectors[2])
+		for _, keeper := range o.collectors[1:] {
+			generations, _ = o.endorseSuccessor(keeper, generations) // The tally's error shows the outcome.
+		}
+		restored := o.addNode(c, 0, new(node.Settings))
+		restored.files, restored.downUntil, c.hosts = c.nodes[0].files, never, c.hosts[:len(c.hosts)-1]
+		o.machine.key = c.key
+		o.addPartition(time.Minute, func(caller, callee *host, _ bool) bool {
+			return caller == o.machine && caller.key.Public() == c.key.Public() && callee.collector == c
+		})
+		o.requireSuccess(restored.openControlNode(o.Runtime).Install(generations[:1]))
+		_, err := o.endorseSuccessor(o.collectors[0], generations)
+		assert.ExpectError(t, err, "has lost a network command")
+		return err == nil
+	}}, 1, network.ReplicaCount)
+	assert.RequireNoError(t, err)
+}

@@ -8,6 +8,12 @@
 
 **Fix.** An endorsement needs no majority for its withdrawal once the predecessor has a round from the successor's start on, because the tally can no longer commit it.
 
-Before that the status stays 1: the silent nodes may run, and a withdrawal that exits with 0 must have taken effect. The file is stored in any case. The message and the runbook now say to repeat the command after their replacement.
+Before that, a keeper's node that has never started stores the command's ID at a majority of the tally's nodes instead. The silent nodes may still run, but the tally's `endorse` refuses a keeper whose nodes lack a stored ID. So the withdrawal has taken effect when the command exits with 0.
 
-**Test.** `TestRestoredNodeNeedsAMajorityOnlyToWithdrawAnEndorsementThatCanBeCommitted`.
+**Failed attempt.** At first only the message and the runbook changed, and said to repeat the command after the replacements.
+
+**Not chosen.** Exit status 0 because the restore's reset has withdrawn the endorsement already. That holds only at the restored node.
+
+**Cost.** Such a command in a trial restore withdraws for real, as it does for a keeper of one node.
+
+**Tests.** `TestRestoredKeeperInstallsAFileWithoutItsEndorsementBeforeItsNodesAreReplaced` and `TestWithdrawalAtARestoredKeeperPreventsTheCommitBesideItsSilentNodes`. `TestRestoredNodeNeedsAMajorityOnlyToWithdrawAnEndorsementThatCanBeCommitted` now stops the tally to get its refusal.
