@@ -76,7 +76,10 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	}
 	d.services.Start("listen", func() error { return server.Serve(wrap(d.options.WrapListener, peerListener)) }, server.Close)
 
-	rosters := &follow.Poller{Config: d.config, Logger: d.logger, GetSettings: d.settings.GetSettings, FetchVersion: d.replicator.FetchVersion}
+	rosters := &follow.Poller{
+		Config: d.config, Logger: d.logger, GetSettings: d.settings.GetSettings, FetchVersion: d.replicator.FetchVersion,
+		ReadAgreedTime: d.replicator.ReadAgreedTime,
+	}
 	d.settings.StartReplication(ctx, d.replicator, d.services.Go)
 	if d.config.FollowRoster != nil {
 		d.services.Go(func() { rosters.Run(ctx) })
