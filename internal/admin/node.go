@@ -185,6 +185,10 @@ func saveMove(output io.Writer, cfg *config.Config, change control.NodeChange, o
 			options.HTTPListen = keepListener("http_listen", cfg.HTTPListen)
 		}
 		options.apply(moved, options.Address)
+		// A custom port or interface belongs to the former address, so only the operator can tell whether it still applies.
+		if options.Listen == "" && moved.Listen != cfg.Listen {
+			fmt.Fprintf(output, "Replaced listen = %q by %q, for the new address. To use another, set it in %s.\n", cfg.Listen, moved.Listen, config.FileName)
+		}
 	}
 	text, err := moved.Encode()
 	if err != nil {

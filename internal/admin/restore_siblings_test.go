@@ -144,6 +144,14 @@ func TestMoveKeepsOrNamesACustomHTTPListener(t *testing.T) {
 	}
 }
 
+func TestMoveNamesTheListenerThatItReplaces(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	cfg.Listen = ":9000"
+	var output strings.Builder
+	assert.RequireNoError(t, MoveNode(t.Context(), &output, cfg, NodeOptions{Address: "127.0.0.9:7300"}))
+	assert.ExpectText(t, output.String(), `Replaced listen = ":9000" by "127.0.0.9:7300"`)
+}
+
 // Only one other collector answers the approval, and its clock is ahead.
 func TestApprovalThatIsDatedAheadMakesRostersWaitForAnother(t *testing.T) {
 	f := newFollower(t, 1)

@@ -6,4 +6,6 @@
 
 **Fix.** One rule for both: a custom listener is kept, or named if it has the former host's address. The help says so.
 
-**Test.** `TestMoveKeepsOrNamesACustomHTTPListener`.
+The same held for `listen`. That follows the new address, since a custom port belongs to the former host's forwarding, and the command now names the change.
+
+**Tests.** `TestMoveKeepsOrNamesACustomHTTPListener` and `TestMoveNamesTheListenerThatItReplaces`.
