@@ -63,7 +63,7 @@ func (v Version) ComputeNextNumber(digest codec.Digest) uint64 {
 func CountRetired(digests []codec.Digest, base, current Version) int {
 	index := slices.Index(digests, current.Digest)
 	followsBase := index >= 0 && current.Number <= base.Number+1
-	if current == base || followsBase {
+	if current == base || followsBase || current.Number < base.Number {
 		return index + 1
 	}
 	return len(digests)

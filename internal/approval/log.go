@@ -202,7 +202,8 @@ func (l Log) applyConcurrent(concurrent Log) (marked Log) {
 	return marked
 }
 
-// Advance returns the log of a node that has caught up from the version previous to current, which may be the same.
+// Advance returns the log of a node that has caught up from the version previous to current, which may be the same. It is
+// lower if previous was used only by a generation that has been dropped since. That file is then pending again, and no other is.
 func (l Log) Advance(previous, current Version) Log {
 	l = slices.Clone(l)
 	adoptedIndex := l.findLastIndex(func(entry Entry) bool { return entry.Digest == current.Digest && entry.Base+1 >= current.Number })
@@ -217,6 +218,12 @@ func (l Log) Advance(previous, current Version) Log {
 		if followsAdopted {
 			l[index].Base = max(entry.Base, current.Number)
 		} else if hasSameNumber && index != adoptedIndex && !knowsCurrent {
+			l[index].IsWithdrawn = true
+		}
+		// A base retires an entry only while the number rises, so each number that falls needs the flag, then and later.
+		wasRetired := current.Number < previous.Number && entry.Base < previous.Number && entry.Digest != previous.Digest
+		isRetired := current.Number != previous.Number && index < adoptedIndex && !entry.IsConcurrent && entry.KnownDigest != current.Digest
+		if (wasRetired || isRetired) && l[index].mayReplace(current) {
 			l[index].IsWithdrawn = true
 		}
 	}

@@ -55,3 +55,25 @@ func TestEntriesThatALogHasDroppedWithdrawNothingWhenAnOldDiskReturns(t *testing
 		}
 	}
 }
+
+// Files 1 to 6 were in use in turn, the last three only in a generation that is then dropped.
+func TestVersionThatFallsRevivesNoRetiredFile(t *testing.T) {
+	var log approval.Log
+	var inUse approval.Version
+	advance := func(number uint64, file byte, expected ...codec.Digest) {
+		t.Helper()
+		current := approval.Version{Number: number, Digest: codec.Digest{file}}
+		log, inUse = log.Advance(inUse, current), current
+		if pending := listPendingDigests(log, inUse); !slices.Equal(pending, expected) {
+			t.Errorf("at version %d with file %d, %.2s are pending, expected %.2s", number, file, pending, expected)
+		}
+	}
+	for file := byte(1); file <= 6; file++ {
+		log = log.Append(approval.Entry{Digest: codec.Digest{file}}, inUse)
+		advance(uint64(file-1), file)
+	}
+	advance(2, 3, codec.Digest{6})
+	advance(3, 6)
+	log = log.Append(approval.Entry{Digest: codec.Digest{7}}, inUse)
+	advance(4, 7)
+}

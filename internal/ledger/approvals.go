@@ -134,12 +134,17 @@ func (l *Ledger) ListRoundsWithTables() (rounds []*protocol.Round) {
 
 // restoreUsage derives the usages from the rounds of the generation list in force.
 func (l *Ledger) restoreUsage() {
-	// Until the node has recorded witnesses, its latest result has one. A summary lacks the descriptor's signatures.
+	// Until the node has recorded witnesses, or if one belongs to a dropped generation, its latest result has one. A summary lacks
+	// the descriptor's signatures.
 	settings := l.env.GetSettings()
 	var latest struct {
 		Descriptor protocol.SignedDescriptor `cbor:"descriptor"`
 	}
-	if id := protocol.RoundID(l.GetProgress().Result); id != 0 && len(settings.Witnesses) < len(settings.Bases) {
+	lacksWitness := len(settings.Witnesses) < len(settings.Bases) || slices.ContainsFunc(settings.Witnesses, func(witness protocol.SignedDescriptor) bool {
+		_, err := protocol.VerifyDescriptor(l.GetGenerations(), witness)
+		return err != nil
+	})
+	if id := protocol.RoundID(l.GetProgress().Result); id != 0 && lacksWitness {
 		l.env.ExitOnError(readStored(l.env.Store, formatName(ResultDirectory, id), &latest))
 	}
 	l.mutex.Lock()

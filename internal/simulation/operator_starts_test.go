@@ -191,3 +191,47 @@ func TestWithdrawalAtARestoredKeeperPreventsTheCommitBesideItsSilentNodes(t *tes
 	}}, 1, network.ReplicaCount)
 	assert.RequireNoError(t, err)
 }
+
+// No relay has the successor, so its rounds have only descriptors. They use the last of four measurements.
+func TestDroppedSuccessorRevivesNoRetiredFile(t *testing.T) {
+	for seed := range uint64(3) {
+		runProcedure(t, seed, func(o *operator) {
+			present := slices.Clone(o.collectors)
+			for _, file := range []*approvedFile{o.files[2], o.files[4]} {
+				o.waitForPublication()
+				o.approveEverywhere(file)
+			}
+			o.waitForPublication()
+			o.waitForPublication()
+			o.hasFaults = true
+			generations := o.proposeSuccessor(present[0], false, func(successor *network.Generation) {
+				successor.Keepers = append(successor.Keepers, o.createEntry(keeperRole))
+			})
+			o.startIncoming(generations)
+			for _, c := range present {
+				o.requireSuccess(o.installGenerations(c, generations))
+			}
+			o.Sleep(convertTick(generations[1].Start) - o.now)
+			o.addFile(approval.Measurement, o.formatMeasurement(o.schedule, 1+variantCount))
+			latest := o.files[len(o.files)-1]
+			o.approveEverywhere(latest)
+			o.Sleep(3 * o.schedule.RoundDuration)
+			o.collectors[3].nodes[0].stop(time.Hour, false)
+			for _, c := range present {
+				o.requireSuccess(o.installGenerations(c, generations[:1]))
+			}
+			droppedAt := o.now
+			for o.now < droppedAt+6*o.schedule.RoundDuration {
+				o.Sleep(o.schedule.RoundDuration / 2)
+				for _, entry := range present[0].nodes[0].process.ledger.ListOpen() {
+					if convertTick(entry.ID) > droppedAt && entry.Round != nil && entry.Round.MeasurementDigest != latest.digest {
+						t.Errorf("seed %d: round %s has the retired measurement %.6s", seed, entry.ID, entry.Round.MeasurementDigest)
+					}
+				}
+			}
+			if convertTick(o.latestPublished) < droppedAt {
+				t.Errorf("seed %d: no round is published after the withdrawal", seed)
+			}
+		})
+	}
+}
