@@ -17,15 +17,22 @@ import (
 	"github.com/kalvane/kalcount/internal/installed/installedtest"
 )
 
+// If the backup lacks the roster, only the sibling's merge can drop it.
 func TestSiblingDoesNotFollowARosterThatARestoreHasDropped(t *testing.T) {
-	sibling := newFollower(t, 1)
-	signed := sibling.sign(13)
-	assert.RequireNoError(t, sibling.offer(signed, 13))
-	installedtest.CopyFromSibling(t, sibling.cfg, restoreCopy(t, sibling.cfg, io.Discard))
-	assert.ExpectError(t, sibling.offer(signed, configtest.RelayCount), "waits for a person")
-	assert.ExpectError(t, sibling.offer(sibling.sign(14), configtest.RelayCount), "waits for a person")
-	installedtest.Approve(t, sibling.cfg, approval.Roster, configtest.FormatRoster(configtest.RelayCount), sibling.now)
-	assert.RequireNoError(t, sibling.offer(sibling.sign(14), 14))
+	for _, isInBackup := range []bool{true, false} {
+		sibling := newFollower(t, 1)
+		restored := restoreCopy(t, sibling.cfg, io.Discard)
+		signed := sibling.sign(13)
+		assert.RequireNoError(t, sibling.offer(signed, 13))
+		if isInBackup {
+			restored = restoreCopy(t, sibling.cfg, io.Discard)
+		}
+		installedtest.CopyFromSibling(t, sibling.cfg, restored)
+		assert.ExpectError(t, sibling.offer(signed, configtest.RelayCount), "waits for a person")
+		assert.ExpectError(t, sibling.offer(sibling.sign(14), configtest.RelayCount), "waits for a person")
+		installedtest.Approve(t, sibling.cfg, approval.Roster, configtest.FormatRoster(configtest.RelayCount), sibling.now)
+		assert.RequireNoError(t, sibling.offer(sibling.sign(14), 14))
+	}
 }
 
 func TestSiblingDoesNotFollowARosterThatPrecedesADroppedApproval(t *testing.T) {
