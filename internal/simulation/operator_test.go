@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -389,16 +390,17 @@ func TestCommittedGenerationRunsWithTheAddressesOfAnotherProposal(t *testing.T) 
 		if !committed.IsCommitted(1) || chains[0][1].ComputeDigest() != committed[1].ComputeDigest() {
 			t.Error("the second proposal is not committed, or has another digest than the first")
 		}
-		if err := o.installGenerations(o.collectors[1], chains[0]); err != nil {
+		err := o.installGenerations(o.collectors[1], chains[0])
+		// The node can fetch the committed successor during the command, but only once.
+		if err != nil && strings.Contains(err.Error(), "has changed during the command: repeat it") {
+			err = o.installGenerations(o.collectors[1], chains[0])
+		}
+		if err != nil {
 			t.Error(err)
 		}
 		o.recoverNetwork()
 	}
-	size := newSmallLayout(1, 1, 1)
-	s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "two moves", layout: size, plan: func(s *simulator) {
-		s.createOperators().startProcedure(time.Second, changeCollectors)
-	}}})
-	if s.violation != "" {
-		t.Error(s.violation)
+	for seed := range uint64(4) {
+		runProcedure(t, seed, changeCollectors)
 	}
 }
