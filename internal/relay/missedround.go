@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/coverage"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -26,6 +27,9 @@ type missedRound struct {
 
 // updateMissedRounds takes the answer to a request of the machine's uptime sentAt.
 func (r *Relay) updateMissedRounds(l *link, status *protocol.Status, sentAt int64) {
+	if status.Time != 0 && len(r.links) > 0 && l == r.links[0] {
+		r.unfenced.statusSentAt = max(r.unfenced.statusSentAt, sentAt)
+	}
 	for _, listed := range status.Rounds {
 		isUnheld := r.findRound(int64(listed.Round)) == nil && int64(listed.Round) >= r.history.ReportedUntil
 		if status.Time == 0 || listed.End == 0 || !isUnheld || listed.Conflicted {
@@ -42,11 +46,17 @@ func (r *Relay) updateMissedRounds(l *link, status *protocol.Status, sentAt int6
 	}
 }
 
+// computeReceiptDelay returns 0 for a heartbeat 0, whose sender has had no receipt in that run.
+func computeReceiptDelay(h coverage.Heartbeat) int64 { return maxReceiptDelay * min(h.Sequence, 1) }
+
+func (r *Relay) owesNotice(missed *missedRound) bool {
+	return !missed.isAnswered && (r.mayHaveEventsOf(missed) || r.overlapsInheritedSpan(missed))
+}
+
 // mayHaveEventsOf reports whether this run has had a source in the round, or frames from before its end.
 func (r *Relay) mayHaveEventsOf(missed *missedRound) bool {
 	start, oldest := r.clock.start, r.oldestHeartbeat
-	// A sender that still has heartbeat 0 has had no receipt in that run.
-	delay := maxReceiptDelay * min(oldest.Sequence, 1)
+	delay := computeReceiptDelay(oldest)
 	switch {
 	case oldest.Run == "":
 		return r.isBatchOnly() && start.Uptime < missed.endUptime
@@ -59,7 +69,7 @@ func (r *Relay) mayHaveEventsOf(missed *missedRound) bool {
 // submitMissedRounds tries the nodes in turn, because only the descriptor would name those of the relay's shard.
 func (r *Relay) submitMissedRounds(l *link, alarm *node.Alarm) {
 	for _, missed := range l.missedRounds {
-		if missed.isAnswered || !r.mayHaveEventsOf(missed) || l.Address == "" || !missed.retry.Begin(alarm) {
+		if !r.owesNotice(missed) || l.Address == "" || !missed.retry.Begin(alarm) {
 			continue
 		}
 		addresses := l.ListAddresses()

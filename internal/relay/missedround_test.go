@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
@@ -27,6 +29,7 @@ func TestRunThatHasMissedARoundFencesItsReport(t *testing.T) {
 		"started after the end, when its predecessor may have reported": {oneSource, func(f *fixture) {
 			f.startDaemon()
 			f.advanceTo(61)
+			f.store = nodetest.NewStore()
 			f.startRelay()
 		}, false},
 	} {
@@ -79,20 +82,96 @@ func TestRelayThatIsOnlyCutOffForARound(t *testing.T) {
 	knownissue.ExpectFailure(t, "cut-off-relay-is-named-conflict", violation, "a conflict without an enrollment")
 }
 
-// The copy's first run has received the round's frames, and its checkpoint does not say so.
-func TestCopyThatRestartsAfterAMissedRound(t *testing.T) {
-	f := newFixture(t, oneSource)
-	f.isCutOff = true
-	f.startDaemon()
-	f.advanceTo(61)
-	f.restartCleanly()
-	f.tally.news.Rounds = []protocol.RoundStatus{{Round: roundID, End: startSecond + 60}}
-	f.tally.announce(f.rounds[1].Signed)
-	f.isCutOff = false
-	f.advanceTo(69)
-	var violation error
-	if !f.tally.conflicts[roundID] {
-		violation = errors.New("the tally has no notice")
+// The copy is cut off until second 62, and the run that has received its frames has ended by then.
+func TestRestartedCopyFencesTheReportOfAMissedRound(t *testing.T) {
+	restartCleanly := func(f *fixture) { f.advanceTo(61); f.restartCleanly() }
+	for name, test := range map[string]struct {
+		sourceCount      int
+		run              func(*fixture)
+		isNoticeExpected bool
+	}{
+		"clean restart":   {oneSource, func(f *fixture) { f.startDaemon(); restartCleanly(f) }, true},
+		"two restarts":    {oneSource, func(f *fixture) { f.startDaemon(); restartCleanly(f); f.restartCleanly() }, true},
+		"without sources": {batchOnly, restartCleanly, true},
+		"crash":           {oneSource, func(f *fixture) { f.startDaemon(); f.advanceTo(61); f.startRelay() }, true},
+		"crash in the round's first seconds": {oneSource, func(f *fixture) {
+			d := f.startDaemon()
+			f.advanceTo(1)
+			d.kill()
+			f.crashRelay()
+			f.advanceTo(61)
+			f.startRelay()
+		}, true},
+		"crash with a descriptor and no enrollment": {oneSource, func(f *fixture) {
+			f.isCutOff, f.tally.areKeepersDown = false, true
+			f.announceRounds()
+			f.startDaemon()
+			f.advanceTo(30)
+			f.isCutOff = true
+			f.advanceTo(61)
+			f.startRelay()
+		}, true},
+		"reboot after a clock that was a day ahead": {oneSource, func(f *fixture) {
+			f.stepClock(day)
+			f.reboot(f.startDaemon(), 50, 61, -day)
+		}, true},
+		"daemon that has stopped in the round": {oneSource, func(f *fixture) {
+			f.isCutOff = false
+			f.advanceTo(-9)
+			f.isCutOff = true
+			d := f.startDaemon()
+			f.advanceTo(30)
+			d.stop()
+			restartCleanly(f)
+		}, true},
+		"no daemon": {oneSource, restartCleanly, false},
+		"daemon that has stopped before the round": {oneSource, func(f *fixture) {
+			d := f.startDaemon()
+			f.advanceTo(-8)
+			d.stop()
+			restartCleanly(f)
+		}, false},
+		"first run after the round": {oneSource, func(f *fixture) {
+			f.stopRelayBetween(-9, 60.5)
+			f.startDaemon()
+			restartCleanly(f)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, test.sourceCount)
+			f.isCutOff = true
+			test.run(f)
+			f.advanceTo(62)
+			f.tally.news.Rounds = []protocol.RoundStatus{{Round: roundID, End: startSecond + 60}}
+			f.tally.announce(f.rounds[1].Signed)
+			f.isCutOff = false
+			f.advanceTo(69)
+			if f.tally.conflicts[roundID] != test.isNoticeExpected {
+				t.Errorf("the tally has a notice: %t, expected %t", f.tally.conflicts[roundID], test.isNoticeExpected)
+			}
+		})
 	}
-	knownissue.ExpectFailure(t, "restarted-copy-sends-no-notice", violation, "no notice")
+}
+
+// The relay has had frames before its descriptor and before the enrollment of its second run. The next round has no descriptor.
+func TestRunThatHasLostItsReportSendsNoNotice(t *testing.T) {
+	for _, isRebooted := range []bool{false, true} {
+		f := newFixture(t, oneSource)
+		d := f.startDaemon()
+		f.advanceTo(-5)
+		f.tally.announce(f.rounds[0].Signed)
+		f.stopRelayBetween(20, 21)
+		f.requireCounts(60)
+		assert.RequireNoError(t, f.store.Remove("sealed-reports"))
+		f.tally.news.Rounds = []protocol.RoundStatus{{Round: roundID, End: startSecond + 60}}
+		if isRebooted {
+			f.losePower(d)
+		} else {
+			f.startRelay()
+		}
+		f.advanceTo(75)
+		if f.tally.conflicts[roundID] {
+			t.Errorf("the relay has disputed its own report, with isRebooted %t", isRebooted)
+		}
+	}
 }

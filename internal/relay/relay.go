@@ -84,6 +84,7 @@ type Relay struct {
 	lastHeartbeatAt map[string]time.Duration
 	// oldestHeartbeat has the least date of this run's valid heartbeats.
 	oldestHeartbeat coverage.Heartbeat
+	unfenced        unfencedState
 	resumed         resumption
 	// descriptorWait lasts from an interruption of the relay until it has learned of the rounds described meanwhile.
 	descriptorWait descriptorWait
@@ -151,6 +152,7 @@ func (r *Relay) Step() time.Time {
 	for _, l := range r.links {
 		r.stepLink(l, alarm)
 	}
+	r.stepUnfencedSpan()
 	return alarm.Next
 }
 

@@ -26,6 +26,7 @@ type scheduleRecord struct {
 	RetryLimit time.Duration `cbor:"retry_limit,omitempty"`
 	// Timeline bounds the time of the next round's start after a crash.
 	Timeline coverage.Timeline `cbor:"timeline"`
+	Unfenced unfencedSpan      `cbor:"unfenced,omitzero"`
 }
 
 // scheduleStore is the state of the file scheduleName.
@@ -53,7 +54,7 @@ func (r *Relay) saveSchedule() {
 }
 
 func (r *Relay) snapshotSchedule() (content any, afterWrite func(error)) {
-	record := scheduleRecord{Successors: r.successors, Memberships: r.memberships, Timeline: r.tracker.Timeline}
+	record := scheduleRecord{Successors: r.successors, Memberships: r.memberships, Timeline: r.tracker.Timeline, Unfenced: r.unfenced.stored}
 	for _, round := range r.rounds {
 		r.schedule.retryLimit = failover.ComputeRetryLimit(round.Round)
 		round.isScheduled = !r.clock.now.HasCertainlyReached(round.Coverage.End)
