@@ -42,7 +42,9 @@ var (
 	bootLimitProblem        = NewProblem("reboot less often", "the machine has had %d boots or more in the round", maxBootCount)
 	missingReadingProblem   = NewProblem("check that the tally is reachable",
 		"the relay had no reading of the collectors' time before the round")
-	possibleRevertProblem = NewProblem("before a snapshot or a suspension, stop the daemon, any follower of its log, and then the relay",
+	unverifiedRebootProblem = NewProblem("reboot while the tally is reachable, and stop the relay before its proxy and the network",
+		"the relay has had no answer of the tally just before this machine's reboot, so a revert to a snapshot could pass for the downtime")
+	possibleRevertProblem = NewProblem("before a snapshot or a suspension, stop the daemon, and then the relay while the tally is reachable",
 		"this machine was stalled, suspended or reverted to a snapshot for more than %s at a time", convertDuration(maxStall))
 )
 

@@ -1,9 +1,6 @@
 package coverage
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
 // A machine that is reverted to a memory snapshot has the state of one that has stalled since the snapshot or, if its uptime is reverted
 // too, of one that was suspended. Unlike those, it has lost events. So either costs the round if it exceeds maxStall, also within the
@@ -31,24 +28,29 @@ type uptimeOffset struct {
 	Highest     int64   `cbor:"highest"`
 }
 
+// unconfirmedGain is what the time of a restarted tally has gained on both of the machine's clocks, up to the collectors' time Until.
+// The wall clock has shown WallTime at the previous reading, which has arrived at Since.
+type unconfirmedGain struct {
+	Since    Instant `cbor:"since"`
+	WallTime int64   `cbor:"wall_time"`
+	Until    int64   `cbor:"until"`
+}
+
 // Start is Timeline.Start, and records the time since the previous run of the relay.
 func (t *Tracker) Start(now Instant, wallTime int64) {
-	stop := Instant{Boot: now.Boot}
+	stop, isVerified := Instant{Boot: now.Boot}, false
 	if len(t.Timeline.Boots) > 0 {
-		stop = t.Timeline.GetNow()
+		stop, isVerified = t.Timeline.GetNow(), t.Timeline.getBoot().endsWithReading()
 	}
 	t.Timeline.Start(now, wallTime)
 	start := t.Timeline.GetNow()
 	if stop.Boot != start.Boot {
 		t.addAbsence(absence{From: stop, Until: Instant{stop.Boot, Unbounded}, IsStop: true})
 		stop = Instant{Boot: start.Boot}
+	} else if isVerified {
+		t.addVerifiedStop(stop, start.Uptime)
 	}
 	t.addAbsence(absence{From: stop, Until: start, IsStop: true})
-	// A machine on which nothing has counted may have been suspended meanwhile, as it may have been off.
-	isRunning := func(latest Heartbeat) bool { return latest.exists() && !latest.IsLast }
-	if !slices.ContainsFunc(slices.Collect(maps.Values(t.Latest)), isRunning) {
-		t.UptimeOffsets, t.IdleUntil = nil, start
-	}
 }
 
 // AddStall takes a pause of the relay that has just ended. A round without sources has no other sign that its machine has run.
@@ -95,14 +97,14 @@ func (t *Tracker) checkSilence(c *Connection, h Heartbeat) {
 // checkStall takes the collectors' times of two signs of life, the first of which can precede the stall by heartbeatInterval.
 func (r *Round) checkStall(from, until int64) {
 	if r.computeOverlap(from, until) > maxStall+heartbeatInterval {
-		r.suspectRevert()
+		r.suspectRevert(possibleRevertProblem)
 	}
 }
 
 // suspectRevert spares a round whose measurement accepts the loss of all of its events.
-func (r *Round) suspectRevert() {
+func (r *Round) suspectRevert(problem *Problem) {
 	if r.Allowance < r.getDuration() {
-		r.Fail(possibleRevertProblem)
+		r.Fail(problem)
 	}
 }
 
@@ -111,8 +113,10 @@ func (r *Round) suspectRevert() {
 func (t *Tracker) CompareUptime(sentAt, collectorTime int64, incarnation uint64, nodeUptime int64) {
 	now := t.Timeline.GetNow()
 	offset := uptimeOffset{Incarnation: incarnation, Instant: now, Highest: nodeUptime - sentAt}
-	gain := t.computeTimeGain(collectorTime, nodeUptime)
+	t.checkReboot(collectorTime)
+	t.checkUnconfirmedGain()
 	t.UptimeOffsets = slices.DeleteFunc(t.UptimeOffsets, func(other uptimeOffset) bool { return other.Instant.Boot != now.Boot })
+	var gain int64
 	if index := slices.IndexFunc(t.UptimeOffsets, func(other uptimeOffset) bool { return other.Incarnation == incarnation }); index >= 0 {
 		earlier := t.UptimeOffsets[index]
 		highest := earlier.Highest + (now.Uptime-earlier.Instant.Uptime)/driftDivisor
@@ -121,33 +125,56 @@ func (t *Tracker) CompareUptime(sentAt, collectorTime int64, incarnation uint64,
 			offset.Highest = min(highest+max(gain, 0), offset.Highest)
 		}
 		t.UptimeOffsets = slices.Delete(t.UptimeOffsets, index, index+1)
+	} else {
+		gain = t.compareTime(collectorTime, nodeUptime)
 	}
 	if gain > maxStall {
 		// Another node would show the same suspension again, perhaps in a later round.
-		t.SuspendedUntil, t.UptimeOffsets = collectorTime, nil
+		t.UptimeOffsets = nil
+		if t.awaitsReadingAfterStop() {
+			t.deferSuspension(collectorTime)
+		} else {
+			t.SuspendedUntil = collectorTime
+		}
 	}
+	t.VerifiedStops = slices.DeleteFunc(t.VerifiedStops, verifiedStop.awaitsReading)
 	t.UptimeOffsets = append(t.UptimeOffsets[max(len(t.UptimeOffsets)+1-maxUptimeOffsetCount, 0):], offset)
 }
 
-// computeTimeGain returns the least that collectorTime has gained on the uptime since the boot's last reading. It returns 0 if
-// that may be stale, or precedes IdleUntil.
-func (t *Tracker) computeTimeGain(collectorTime, nodeUptime int64) int64 {
-	if len(t.rounds) == 0 || !t.Timeline.HasReading() || t.SustainedBoot != t.Timeline.GetNow().Boot {
+// compareTime returns the least that collectorTime has gained on the uptime since the boot's last reading, or 0 if that may be no
+// suspension. After a verifiedStop, it takes any gain for one, so that no later answer of another node shows the same gain.
+func (t *Tracker) compareTime(collectorTime, nodeUptime int64) int64 {
+	if !t.Timeline.HasReading() {
+		return 0
+	}
+	now, readings := t.Timeline.GetNow(), t.Timeline.getBoot().Readings
+	last := readings[len(readings)-1]
+	_, highest := t.Timeline.estimateTime(now)
+	gain := collectorTime - highest - (now.Uptime-last.SentAt)/driftDivisor
+	if gain <= maxStall || t.awaitsReadingAfterStop() {
+		return gain
+	}
+	if len(t.rounds) == 0 || t.SustainedBoot != now.Boot {
 		return 0
 	}
 	if _, highest := t.Timeline.computeSustainedRange(t.rounds[0].MaxStaleTime); highest == Unbounded {
 		return 0
 	}
-	now, readings := t.Timeline.GetNow(), t.Timeline.getBoot().Readings
-	last := readings[len(readings)-1]
-	if t.IdleUntil.Boot == now.Boot && last.SentAt < t.IdleUntil.Uptime {
+	// The collectors can restart with another time, which must not exclude every relay. The wall clock must then show the gain too.
+	if nodeUptime < collectorTime-last.Time && t.Timeline.computeWallGain(now, t.Timeline.WallTime) <= maxStall {
+		t.UnconfirmedGain = &unconfirmedGain{Since: Instant{now.Boot, last.ReceivedAt}, WallTime: last.WallTime, Until: collectorTime}
 		return 0
 	}
-	_, highest := t.Timeline.estimateTime(now)
-	gain := collectorTime - highest - (now.Uptime-last.SentAt)/driftDivisor
-	// The collectors can restart with another time, which must not exclude every relay. The wall clock must then show the gain too.
-	if nodeUptime < collectorTime-last.Time {
-		return min(gain, t.Timeline.computeWallGain(now, t.Timeline.WallTime))
-	}
 	return gain
+}
+
+// checkUnconfirmedGain takes that gain for a suspension once the wall clock has been stepped forward, which causes a reading.
+func (t *Tracker) checkUnconfirmedGain() {
+	gain, now := t.UnconfirmedGain, t.Timeline.GetNow()
+	if gain == nil || gain.Since.Boot != now.Boot {
+		return
+	}
+	if elapsed := now.Uptime - gain.Since.Uptime; t.Timeline.WallTime-gain.WallTime-elapsed-elapsed/driftDivisor > maxStall {
+		t.SuspendedUntil, t.UnconfirmedGain = max(t.SuspendedUntil, gain.Until), nil
+	}
 }

@@ -91,8 +91,9 @@ type Tracker struct {
 	Absences       []absence      `cbor:"absences,omitempty"`
 	UptimeOffsets  []uptimeOffset `cbor:"uptime_offsets,omitempty"`
 	SuspendedUntil int64          `cbor:"suspended_until,omitempty"`
-	// IdleUntil is the latest start of the relay after a stop at which no source was running.
-	IdleUntil Instant `cbor:"idle_until"`
+	// VerifiedStops is ordered by age. UnconfirmedGain is the latest, or nil.
+	VerifiedStops   []verifiedStop   `cbor:"verified_stops,omitempty"`
+	UnconfirmedGain *unconfirmedGain `cbor:"unconfirmed_gain,omitempty"`
 	// SustainedBoot is the latest boot with a sustained reading. In any other, all readings may be stale.
 	SustainedBoot string `cbor:"sustained_boot,omitempty"`
 
@@ -139,6 +140,9 @@ func (t *Tracker) AddReading(sentAt, collectorTime int64) {
 	t.Timeline.addReading(reading{SentAt: sentAt, ReceivedAt: now.Uptime, Time: collectorTime, WallTime: t.Timeline.WallTime})
 	// A time that was ahead must not cost the rounds until then.
 	t.SuspendedUntil = min(t.SuspendedUntil, collectorTime)
+	if gain := t.UnconfirmedGain; gain != nil {
+		gain.Until = min(gain.Until, collectorTime)
+	}
 	for _, round := range t.rounds {
 		round.HasEnded = round.HasEnded || min(collectorTime, t.Timeline.WallTime) >= round.End
 		if collectorTime < round.End {
@@ -162,7 +166,7 @@ func (t *Tracker) applyReadings(round *Round) {
 	reading := b.Readings[len(b.Readings)-1]
 	round.LatestReading = reading.Time
 	if round.EndedBy == nil && round.Start < t.SuspendedUntil {
-		round.suspectRevert()
+		round.suspectRevert(possibleRevertProblem)
 	}
 	received := t.Timeline.computeAnchor(Instant{b.ID, reading.ReceivedAt}, round.getDuration())
 	if round.Reference == nil || reading.Time < round.Start && !round.HasStarted {
@@ -218,6 +222,7 @@ func (t *Tracker) AcceptHeartbeat(c *Connection, h Heartbeat) (isAdded bool) {
 		t.Timeline.confirmOrder(c.predecessor.Instant, h.Instant)
 	}
 	t.checkSilence(c, h)
+	t.checkStops(c, h)
 	for _, round := range t.rounds {
 		source := round.Sources[h.Source]
 		isOpen := source != nil && !source.isComplete()

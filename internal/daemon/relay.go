@@ -51,10 +51,23 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 		CountRestores: countRestores,
 	})
 	d.services.Go(func() { socket.KeepRunFiles(ctx) })
+	hasShutDown := make(chan struct{})
+	d.services.Go(func() {
+		<-ctx.Done()
+		for {
+			select {
+			case <-hasShutDown:
+				return
+			case <-time.After(stopPollInterval):
+				machine.ObserveClock()
+			}
+		}
+	})
 	// Closers run in reverse order: stopping sources finish, the relay reads the rest of its input, the listeners close, the relay
 	// writes its checkpoint, and then its tasks end.
 	d.services.AddCloser(d.runtime.StopTasks)
 	d.services.AddCloser(func() error {
+		defer close(hasShutDown)
 		prepared := make(chan struct{})
 		machine.PrepareShutdown(func() { close(prepared) })
 		<-prepared

@@ -5,12 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/runfile"
@@ -53,6 +55,43 @@ func TestStoppedRelayWaitsForTheLastHeartbeatOfASourceWithAStopTimeout(t *testin
 	last := stream.Heartbeat{Run: strings.Repeat("a", stream.RunIDLength), Stamp: stream.Stamp{IsLast: true}}
 	if reply, isAck := exchangeLines(stream.AppendHeartbeat(nil, last, 0)).(stream.Ack); !isAck {
 		t.Errorf("reply is %+v, expected an ack", reply)
+	}
+}
+
+// uptimeCountingRuntime counts the readings of the uptime.
+type uptimeCountingRuntime struct {
+	node.Runtime
+	readCount *atomic.Int64
+}
+
+func (r uptimeCountingRuntime) GetUptime() time.Duration {
+	r.readCount.Add(1)
+	return r.Runtime.GetUptime()
+}
+
+// A silent source delays the stop, as a stalled disk does. A relay that reads no clock meanwhile takes that for a stall of its machine.
+func TestStoppingRelayObservesItsClock(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Relay, 100)
+	var readCount atomic.Int64
+	options := isolatedOptions
+	options.WrapRuntime = func(runtime node.Runtime) node.Runtime { return uptimeCountingRuntime{runtime, &readCount} }
+	stop := startNode(t, cfg, options)
+	connection, err := unixsocket.Dial(t.Context(), cfg.EventSocket)
+	assert.RequireNoError(t, err)
+	defer connection.Close()
+	_, err = connection.Write(stream.Append(nil, stream.Hello{Version: stream.Version, StopTimeoutMilliseconds: 60_000}))
+	assert.RequireNoError(t, err)
+	_, err = bufio.NewReader(connection).ReadString('\n')
+	assert.RequireNoError(t, err)
+
+	hasStopped := make(chan struct{})
+	go func() { stop(); close(hasStopped) }()
+	for expectedCount := readCount.Load() + 100; readCount.Load() < expectedCount; {
+		select {
+		case <-hasStopped:
+			t.Fatalf("the relay has stopped after %d readings of the uptime, expected %d", readCount.Load(), expectedCount)
+		case <-time.After(10 * time.Millisecond):
+		}
 	}
 }
 

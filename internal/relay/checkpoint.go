@@ -63,7 +63,6 @@ type roundRecord struct {
 
 // writeCheckpoint saves a sealed round as its report, never as a vector that a later run could go on counting into.
 func (r *Relay) writeCheckpoint() error {
-	r.observeClock()
 	record := checkpointRecord{Relay: r.env.Key.Public(), Tracker: r.tracker, History: r.history}
 	for _, round := range r.rounds {
 		if round.report != nil {

@@ -47,6 +47,34 @@ func TestRevertWithAdvancingClocksCountsAsAStall(t *testing.T) {
 	}
 }
 
+// The machine is off from second 20 to 30, or boots at once and is then reverted.
+func TestRevertBeforeTheFirstReadingOfABootPassesForDowntime(t *testing.T) {
+	for _, bootSecond := range []float64{30, 20} {
+		f := newFixture(t, oneSource).setAllowance(25 * time.Second)
+		f.reboot(f.startDaemon(), 20, bootSecond, 0)
+		f.suspendMachine(bootSecond, 30)
+		f.requireCounts(50)
+	}
+}
+
+// The collectors restart with clocks that are 10 s ahead, or the machine's clocks have lost 10 s.
+func TestRevertBeforeARestartOfTheTallyPassesForItsClockError(t *testing.T) {
+	for _, isReverted := range []bool{false, true} {
+		f := newFixture(t, oneSource).setAllowance(25 * time.Second)
+		f.startDaemon()
+		f.advanceTo(5)
+		f.announceRounds()
+		f.advanceTo(20)
+		if isReverted {
+			f.freezeMachine(20, 30)
+		} else {
+			f.tally.timeOffset = 10 * time.Second
+		}
+		f.restartTally()
+		f.requireCounts(50)
+	}
+}
+
 // A second writer of the log appends its events of one second, and no heartbeat.
 func TestForeignWriterCostsTheRoundOnlyIfItHasAnEvent(t *testing.T) {
 	for foreignEvents, expected := range map[string]int64{"": 60, streamEvent: noReport} {

@@ -22,7 +22,7 @@ import (
 // stepInterval is the longest time between two Steps. A Step that is more than pauseThreshold late follows a pause.
 const stepInterval, pauseThreshold = time.Second, time.Second
 
-// lastReadingTimeout is the most by which an unreachable tally delays a clean stop.
+// lastReadingTimeout is the most by which each of two unreachable nodes of the tally delays a clean stop.
 const lastReadingTimeout = time.Second
 
 // Options configures a relay.
@@ -156,8 +156,8 @@ func (r *Relay) Step() time.Time {
 	return alarm.Next
 }
 
-// PrepareShutdown reads the collectors' time if a round is counting, and calls done within lastReadingTimeout. A reading after
-// a reboot could not show when the frames before it have ended.
+// PrepareShutdown reads the collectors' time if a round is counting, and then calls done. A reading after a reboot could not show
+// when the frames before it have ended, or that the machine was not reverted.
 func (r *Relay) PrepareShutdown(done func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -166,13 +166,25 @@ func (r *Relay) PrepareShutdown(done func()) {
 		r.env.Go(done)
 		return
 	}
-	l, sentAt := r.links[0], r.readMachineUptime()
-	address := cmp.Or(l.Address, l.ListAddresses()[0])
-	node.Request(r.env, l.tally.WithAddress(address), new(protocol.TimeRequest), lastReadingTimeout, func(response *protocol.TimeResponse, err error) {
-		defer done()
+	l := r.links[0]
+	addresses := l.ListAddresses()
+	first := cmp.Or(l.Address, addresses[0])
+	r.requestLastReading(l, slices.Compact([]string{first, addresses[(slices.Index(addresses, first)+1)%len(addresses)]}), done)
+}
+
+// requestLastReading tries the addresses in turn.
+func (r *Relay) requestLastReading(l *link, addresses []string, done func()) {
+	sentAt := r.readMachineUptime()
+	node.Request(r.env, l.tally.WithAddress(addresses[0]), new(protocol.TimeRequest), lastReadingTimeout, func(response *protocol.TimeResponse, err error) {
+		isLast := err == nil || len(addresses) == 1
+		if isLast {
+			defer done()
+		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if err == nil && !r.isStopped {
+		if !isLast {
+			r.requestLastReading(l, addresses[1:], done)
+		} else if err == nil && !r.isStopped {
 			r.recordReading(response, sentAt)
 		}
 	})
@@ -185,6 +197,8 @@ func (r *Relay) Shutdown() error {
 	if r.isStopped {
 		return nil
 	}
+	// Nothing counts from here on, so a write that stalls is downtime.
+	r.observeClock()
 	r.isRunning, r.isStopped = false, true
 	for _, round := range r.rounds {
 		r.applyFailure(round)

@@ -1,12 +1,10 @@
 package relay_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/stream"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // A reverted machine has the state of the snapshot, so pauseMachine stands for a revert whose clocks advance, and freezeMachine for
@@ -192,79 +190,4 @@ func TestRevertOfOnlyTheRelayCostsTheRound(t *testing.T) {
 	f.advanceTo(80)
 	f.pauseRelay(func() { f.advanceTo(82); restoreCount++ })
 	f.requireCounts(60, noReport, 60)
-}
-
-// The lost execution has had 10 events, and the reboot takes no time.
-func TestRevertBeforeARebootWithoutTheTally(t *testing.T) {
-	f := newFixture(t, oneSource).setAllowance(25 * time.Second)
-	d := f.startDaemon()
-	f.advanceTo(15)
-	f.isCutOff = true
-	f.freezeMachine(20, 30)
-	f.reboot(d, 35, 35, 10*time.Second)
-	f.isCutOff = false
-	f.expectMissedRevert(t)
-}
-
-// The lost execution has had 10 events. The wall clock is set only after the restarted tally's first answer.
-func TestRevertBeforeARestartOfTheTally(t *testing.T) {
-	f := newFixture(t, oneSource).setAllowance(25 * time.Second)
-	f.startDaemon()
-	f.advanceTo(5)
-	f.announceRounds()
-	f.freezeMachine(20, 30)
-	f.restartTally()
-	f.stepClockAt(35, 10*time.Second)
-	f.expectMissedRevert(t)
-}
-
-func (f *fixture) expectMissedRevert(t *testing.T) {
-	f.advanceTo(69)
-	var violation error
-	if report := f.readReport(0); report.IsAllocated() && report.GetCounters()[0] != 60 {
-		violation = fmt.Errorf("the report has %d of 60 events", report.GetCounters()[0])
-	}
-	knownissue.ExpectFailure(t, "revert-before-a-reboot", violation, "has 50 of 60 events")
-}
-
-// The relay stops before the follower has delivered the daemon's last heartbeat.
-func TestSuspensionAfterAStopWithoutTheFollower(t *testing.T) {
-	f := newFixture(t, oneSource).setAllowance(25 * time.Second)
-	d := f.startDaemon()
-	f.advanceTo(20)
-	d.disconnect()
-	d.stop()
-	f.stopRelay()
-	f.freezeMachine(20, 30)
-	f.stepClock(10 * time.Second)
-	f.startRelay()
-	d.isDisconnected = false
-	f.advanceTo(31)
-	f.startDaemon()
-	f.advanceTo(69)
-	knownissue.ExpectFailure(t, "clean-stop-passes-for-revert", f.checkReported(), "stalled, suspended or reverted")
-}
-
-// The relay has no Step from the signal until its disk answers.
-func TestSlowStopOfARelayWithoutSources(t *testing.T) {
-	f := newFixture(t, batchOnly).setAllowance(25 * time.Second)
-	f.advanceTo(1)
-	f.sendBatch(3)
-	f.pauseRelay(func() { f.advanceTo(11) })
-	f.restartCleanly()
-	f.advanceTo(69)
-	knownissue.ExpectFailure(t, "clean-stop-passes-for-revert", f.checkReported(), "stalled, suspended or reverted")
-}
-
-// The daemon starts again before the relay does. The lost execution has had 10 events.
-func TestRevertBesideARelayThatHasStoppedAfterItsDaemon(t *testing.T) {
-	f := newFixture(t, oneSource).setAllowance(25 * time.Second)
-	d := f.startDaemon()
-	f.advanceTo(15)
-	f.powerOff(d)
-	f.startDaemon()
-	f.freezeMachine(20, 30)
-	f.stepClock(10 * time.Second)
-	f.startRelay()
-	f.expectMissedRevert(t)
 }

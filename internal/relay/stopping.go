@@ -19,3 +19,12 @@ func (r *Relay) HasStoppingSource(signaledAt time.Time) bool {
 		return elapsed < min(convertMilliseconds(s.hello.StopTimeoutMilliseconds), maxStopTimeout) && !hasFinished
 	})
 }
+
+// ObserveClock replaces Step from a signal until Shutdown. A longer time than pauseThreshold without either passes for a stall of the machine.
+func (r *Relay) ObserveClock() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isStopped {
+		r.observeClock()
+	}
+}

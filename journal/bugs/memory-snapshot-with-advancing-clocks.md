@@ -35,7 +35,7 @@ Rounds with a `max_source_gap` of up to 4 s, which is the default for up to 400 
 
 A revert of a machine by up to 6 s is not noticed. In one execution the machine is cut off, counts for a time, and is reverted. In the other it stalls for as long. Every party ends in the same state, and every healthy machine stalls for some time, so some bound must be tolerated. 5 s is a choice: a sixth second precedes the stall, between two heartbeats.
 
-A [revert before a reboot](revert-before-a-reboot.md) without the tally is open.
+A [revert around a restart](revert-before-a-reboot.md) has further rules and limits, which replace the exemption of a stop above.
 
 A [revert of the relay without its machine](reverted-relay-loses-batch-beside-log.md) has another witness.
 

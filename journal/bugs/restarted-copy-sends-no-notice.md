@@ -1,11 +1,24 @@
-# Open: a copy that has missed a round forgets that at a restart
+# A copy that had missed a round forgot that at a restart
 
 **Found by** the model that fixed [restored copies](restored-copy-is-never-disputed.md), by reading.
 
-**Symptom.** In a unit test: a copy is cut off from before a round's description, restarts after its end, and reaches the tally before the deadline. It sends no conflict notice, so the original is included without its events.
+**Symptom.** In a unit test: a copy is cut off from before a round's description, restarts after its end, and reaches the tally before the deadline. It sent no conflict notice, so the original was included without its events. So did a copy that had the descriptor, and crashed before the keepers had answered its enrollment.
 
-**Cause.** Its first run has received and dropped the round's frames. Only that run's memory had its start and its oldest heartbeat.
+**Cause.** Its first run had received and dropped the round's frames. Only that run's memory had its start and its oldest heartbeat.
 
-**Next step** (not built). Keep the span of the frames that no held round has had in the checkpoint, and on the disk for a crash.
+**Fix.** The relay's schedule file has the span in which a source has run unknown to the collectors (`relay/unfenced.go`). The next run sends a notice for each open round that it does not hold and that overlaps the span. The relay removes the span once it has had a status, each round with a source has its enrollment or conflict, and each notice has its answer.
 
-**Test.** `TestCopyThatRestartsAfterAMissedRound`, expected to fail.
+- The span has two uptimes, which follow from the times of heartbeats. A relay without sources counts as a source itself.
+- Its stored end is ahead of the latest heartbeat, by 2 s at first and by up to 20 minutes later. So it covers a crash without a write per frame.
+- It has no date, because a copy that is cut off may have any clock. A span from an earlier boot lasts until the present run's start.
+
+**Not chosen.**
+
+- The checkpoint, which the first idea named, is missing after a crash.
+- A span without an end needs only two writes. But a disk image from before a relay's first round would then dispute each later round at whose closing it is restored.
+
+**Cost.** Two writes at each start, and one in 10 minutes while a relay with a source has no round. A relay that stops with a span, and returns only during a later round's closing after a reboot, is named `conflict` in it. The write does not delay receipts, so a crash before the first one has ended, or a disk that refuses it, loses the span.
+
+**Tests.** Eight cases of `TestRestartedCopyFencesTheReportOfAMissedRound` fail without the fix. Its other cases and `TestRunThatHasLostItsReportSendsNoNotice` have the other side.
+
+One case of `TestRunThatHasMissedARoundFencesItsReport` expected no notice from exactly this crashed copy. Its new run now has an empty disk.

@@ -1,16 +1,33 @@
-# Open: a revert passes for part of a reboot if the tally is unreachable in between
+# A revert passed for the downtime of a restart
 
-**Found by** a model that checked the limit of [the fix for reverts](memory-snapshot-with-advancing-clocks.md), which had called this case proven.
+**Found by** a model that checked the limit of [the fix for reverts](memory-snapshot-with-advancing-clocks.md), which had called this case proven. An independent model showed the second row with real processes.
 
-**Symptom.** In a unit test: a machine is cut off, reverted by 10 s with its clocks, and rebooted. It is included with 50 of 60 events. A clean stop of its daemons and relay does the same. An independent model showed, with real processes, that this also hides a revert while a daemon runs again and the relay is still down. So does a restart of the tally's node before its next answer, if the machine's wall clock is still behind. `max_source_gap` bounds the loss.
+**Symptom.** A machine is reverted by 10 s with its clocks. In each of these cases it was included with 50 of 60 events.
 
-**Cause.** Only the tally's next answer shows the missing uptime. A clean stop asks for one, and without it the lost time looks like downtime. A restarted node has no uptime to compare, and comparing its time excluded every relay when the collectors restarted with clocks that were ahead.
+**Cause.** Only the tally's next answer shows the missing uptime, and each case had an exemption from that comparison.
 
-**Failed attempt.** [A patch](../experiments/unverified-stop.patch) costs the round if a stop had no reading and over 5 s are missing afterwards. It ends the loss, and passes the relay's other tests. It is not adopted, because it excludes, without any revert:
+**Fix** (`coverage/restart.go`).
 
-- each relay that reboots while the tally is down, although no relay may be excluded for a collector's outage;
-- each bridge at each reboot, if its proxy stops before its relay.
+| The revert | Now costs the round because |
+|---|---|
+| precedes a reboot or a stop, and the tally is unreachable | Missing time is downtime only if the stop has ended with a reading. A stopping relay asks a second node if the first is silent. |
+| occurs while a daemon runs again and the relay is still down | The suspension in such a stop is kept, and applies once a heartbeat shows that a source has run in it. That can follow the reading, further restarts and the round's end. |
+| precedes a restart of the tally's node, and the wall clock is set only after its answer | The gain of the collectors' time is kept, and applies once the wall clock has gained over 5 s too. |
 
-The brief allows those exclusions, so this is a choice and no proven limit.
+**A wrong decision.** The first row's rule had been built and rejected, for its cost below. But a reboot is what an operator does after a revert, and the revert itself breaks the connection on which the last reading is requested. A wrong total is worse than one excluded relay.
 
-**Tests.** `TestRevertBesideARelayThatHasStoppedAfterItsDaemon`, `TestRevertBeforeARebootWithoutTheTally` and `TestRevertBeforeARestartOfTheTally`, expected to fail.
+**Cost.** A reboot with over 6 s of missing time costs the round if no node of the tally has answered the stopping relay, or if the relay has crashed before the reading that follows the round's end. That hits each relay that reboots in an outage of the tally, and each bridge whose proxy stops first. A suspension after such a stop costs the round too. A stop takes up to 2 s instead of 1 s.
+
+**Tests.** Five cases of `TestRevertAroundARestartCostsTheRound`, and `TestRevertBeforeAStopWithoutTheTallyCostsTheRoundOfARelayWithoutSources`, fail without the fix. `TestRestartThatCannotHideARevertKeepsTheRound` and `TestStopAsksASecondNodeForItsLastReading` have the other side.
+
+## The limits
+
+Both are bounded by `max_source_gap`, and in both the lost execution reaches no collector.
+
+**Between the readings around a restart.** A machine stops cleanly, with a reading, and reboots. In one execution it is off for 10 s, starts its daemon and relay, and has a reading. In the other it starts them at once, is snapshotted before that reading, counts for 10 s while it is cut off, is reverted, and has the reading. Every party ends in the same state. The first is every healthy reboot, and with a suspension in place of the reboot it is the manual's way to take a snapshot. So some time between the last reading before a stop and the first after it is unverified in every design.
+
+Its extent is a choice, which does not change how much can be lost. It includes a daemon that outlasts its relay before a reboot, and the time after a start in which the tally is unreachable. Excluding those would hit each machine without an order of its services, and each relay that starts in an outage of the tally.
+
+**Before a restart of the tally, if the wall clock is not set.** In one execution all collectors restart with clocks that are 10 s ahead. In the other they restart with right clocks, and the machine is reverted by 10 s with both of its clocks. The relay gets the same answers, and the collectors have no other clock. An exclusion would hit every healthy relay in the first, as [it once did](memory-snapshot-with-advancing-clocks.md). A step of the wall clock before the report separates the two. A slew does not, because it is as slow as the uptime's drift. If only one node has restarted, the other collectors' uptimes would separate them too, but no message carries those.
+
+`TestRevertBeforeTheFirstReadingOfABootPassesForDowntime` and `TestRevertBeforeARestartOfTheTallyPassesForItsClockError` assert both.

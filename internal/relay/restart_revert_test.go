@@ -1,0 +1,206 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/stream"
+)
+
+// suspendMachine stops the uptime between two seconds, and then sets the wall clock.
+func (f *fixture) suspendMachine(from, until float64) {
+	f.freezeMachine(from, until)
+	f.stepClock(time.Duration((until - from) * float64(time.Second)))
+}
+
+// stopRelayAfterReading stops the relay as a signal does.
+func (f *fixture) stopRelayAfterReading(second float64) {
+	f.advanceTo(second)
+	f.powerOff(nil)
+}
+
+// The lost execution has had 10 events.
+func TestRevertAroundARestartCostsTheRound(t *testing.T) {
+	runRevertScenarios(t, map[string]scenario{
+		"before a reboot without the tally": {func(f *fixture, d *daemon) {
+			f.advanceTo(15)
+			f.isCutOff = true
+			f.freezeMachine(20, 30)
+			f.reboot(d, 35, 35, 10*time.Second)
+			f.isCutOff = false
+		}, []int64{noReport, 60}},
+		"in a boot without the tally": {func(f *fixture, d *daemon) {
+			f.advanceTo(15)
+			f.powerOff(d)
+			f.isCutOff = true
+			f.powerOn()
+			f.startRelay()
+			d = f.startDaemon()
+			f.freezeMachine(20, 30)
+			f.reboot(d, 35, 35, 10*time.Second)
+			f.isCutOff = false
+		}, []int64{noReport, 60}},
+		"before a stop without the tally": {func(f *fixture, d *daemon) {
+			f.advanceTo(15)
+			f.isCutOff = true
+			f.suspendMachine(20, 30)
+			f.advanceTo(35)
+			f.powerOff(d)
+			f.isCutOff = false
+			f.startRelay()
+			f.startDaemon()
+		}, []int64{noReport, 60}},
+		"before a restart of the tally, with a wall clock that is set later": {func(f *fixture, _ *daemon) {
+			f.advanceTo(5)
+			f.announceRounds()
+			f.freezeMachine(20, 30)
+			f.restartTally()
+			f.stepClockAt(35, 10*time.Second)
+		}, []int64{noReport, 60}},
+		"beside a relay that has stopped after its daemon": {func(f *fixture, d *daemon) {
+			f.advanceTo(15)
+			f.powerOff(d)
+			f.startDaemon()
+			f.suspendMachine(20, 30)
+			f.startRelay()
+		}, []int64{noReport, 60}},
+		"in a short stop of the relay": {func(f *fixture, _ *daemon) {
+			f.stopRelayAfterReading(20)
+			f.suspendMachine(20.5, 30.5)
+			f.startRelay()
+		}, []int64{noReport, 60}},
+		"with heartbeats that follow the reading": {func(f *fixture, d *daemon) {
+			f.stopRelayAfterReading(20)
+			d.disconnect()
+			f.suspendMachine(20.5, 30.5)
+			f.startRelay()
+			f.advanceTo(35)
+			d.isDisconnected = false
+		}, []int64{noReport, 60}},
+		"with heartbeats that follow another restart and the round's end": {func(f *fixture, d *daemon) {
+			f.stopRelayAfterReading(20)
+			d.disconnect()
+			f.suspendMachine(20.5, 30.5)
+			f.startRelay()
+			f.stopRelayAfterReading(40)
+			f.startRelay()
+			f.advanceTo(62)
+			d.isDisconnected = false
+		}, []int64{noReport, 60}},
+		"in the first run after a crash of the daemon": {func(f *fixture, d *daemon) {
+			f.advanceTo(55)
+			d.kill()
+			f.stopRelayAfterReading(56)
+			f.advanceTo(57)
+			d = f.startDaemon((*daemon).disconnect)
+			f.suspendMachine(65, 75)
+			f.startRelay()
+			f.advanceTo(76)
+			d.isDisconnected = false
+		}, []int64{noReport, noReport, 60}},
+	})
+}
+
+func TestRevertBeforeAStopWithoutTheTallyCostsTheRoundOfARelayWithoutSources(t *testing.T) {
+	for _, isRebooted := range []bool{false, true} {
+		f := newFixture(t, batchOnly).setAllowance(25 * time.Second)
+		f.advanceTo(1)
+		f.sendBatch(3).requireOutcome(stream.Committed)
+		f.isCutOff = true
+		f.suspendMachine(20, 30)
+		f.stopRelayAfterReading(35)
+		if isRebooted {
+			f.powerOn()
+		}
+		f.isCutOff = false
+		f.startRelay()
+		f.requireCounts(noReport, 0)
+	}
+}
+
+func TestRestartThatCannotHideARevertKeepsTheRound(t *testing.T) {
+	runRevertScenarios(t, map[string]scenario{
+		"suspension before the follower has sent the last heartbeat": {func(f *fixture, d *daemon) {
+			f.advanceTo(20)
+			d.disconnect()
+			d.stop()
+			f.stopRelayAfterReading(20)
+			f.suspendMachine(20, 30)
+			f.startRelay()
+			f.advanceTo(31)
+			d.isDisconnected = false
+			f.startDaemon()
+		}, []int64{49, 60}},
+		"suspension, and a daemon that starts just before the relay": {func(f *fixture, d *daemon) {
+			f.advanceTo(15)
+			f.powerOff(d)
+			f.suspendMachine(20, 30)
+			f.startDaemon()
+			f.advanceTo(31)
+			f.startRelay()
+		}, []int64{45, 60}},
+		"suspension, and a restart of the tally before the wall clock is set": {func(f *fixture, d *daemon) {
+			f.advanceTo(20)
+			f.powerOff(d)
+			f.freezeMachine(20, 30)
+			f.restartTally()
+			f.startRelay()
+			f.stepClockAt(31, 10*time.Second)
+			f.startDaemon()
+		}, []int64{49, 60}},
+		"short reboot without the tally": {func(f *fixture, d *daemon) {
+			f.isCutOff = true
+			f.reboot(d, 20, 25, 0)
+			f.isCutOff = false
+		}, []int64{55, 60}},
+		"long restart without the tally": {func(f *fixture, d *daemon) {
+			f.advanceTo(20)
+			f.isCutOff = true
+			f.powerOff(d)
+			f.advanceTo(40)
+			f.startRelay()
+			f.startDaemon()
+			f.isCutOff = false
+		}, []int64{40, 60}},
+	})
+}
+
+func TestStopAsksASecondNodeForItsLastReading(t *testing.T) {
+	f, shard := newClusterFixtureWithGap(t, 3, 25*time.Second)
+	f.advanceTo(20)
+	// The relay has no Step in which it could leave that node.
+	shard[0].isUnresponsive = true
+	f.daemons[0].stop()
+	f.daemons[0].kill()
+	stopping, isPrepared := f.relay, false
+	stopping.PrepareShutdown(func() { isPrepared = true })
+	f.pauseRelay(func() {
+		for f.advanceBy(timeStep); !isPrepared; f.advanceBy(timeStep) {
+			stopping.ObserveClock()
+			f.runtime.completeCalls(false)
+		}
+	})
+	f.stopRelay()
+	f.advanceTo(40)
+	shard[0].isUnresponsive = false
+	f.powerOn()
+	f.startRelay()
+	f.startDaemon()
+	f.requireCounts(40)
+}
+
+// The relay has no Step from the signal until its disk answers.
+func TestSlowStopKeepsTheRoundOfARelayWithoutSources(t *testing.T) {
+	f := newFixture(t, batchOnly).setAllowance(25 * time.Second)
+	f.advanceTo(1)
+	f.sendBatch(3).requireOutcome(stream.Committed)
+	stopping := f.relay
+	f.pauseRelay(func() {
+		for second := range 10 {
+			f.advanceTo(float64(2 + second))
+			stopping.ObserveClock()
+		}
+	})
+	f.restartCleanly()
+	f.requireCounts(3)
+}
