@@ -49,21 +49,34 @@ func watchSignals(parent context.Context, extraSignals ...os.Signal) (stopping, 
 }
 
 // watchPendingSignals returns a function that reports whether the process has got one of stopSignals, even if no goroutine has handled
-// it yet, as just after SIGCONT. It sends itself a signal with a higher number, which arrives after those.
+// it yet, as just after SIGCONT.
 func watchPendingSignals(stopSignals []os.Signal) (hasSignal func() bool) {
 	received := make(chan os.Signal, 1)
 	signal.Notify(received, stopSignals...)
 	return func() bool {
-		marker := make(chan os.Signal, 1)
-		signal.Notify(marker, syscall.SIGWINCH)
-		defer signal.Stop(marker)
-		_ = syscall.Kill(os.Getpid(), syscall.SIGWINCH) // A process may signal itself.
-		select {
-		case <-marker:
-		case <-time.After(time.Second): // The caller has blocked that signal.
-		}
+		flushSignals()
 		return len(received) > 0
 	}
+}
+
+// flushSignals returns once each of forwardedSignals that the process has got is in its channels. It sends the process a signal with a
+// higher number, which the kernel delivers after those. It then signals each thread, which may be suspended within a handler.
+func flushSignals() {
+	const markerSignal = syscall.SIGWINCH
+	markers := make(chan os.Signal, 1)
+	signal.Notify(markers, markerSignal)
+	defer signal.Stop(markers)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	waitForMarker := func() {
+		select {
+		case <-markers:
+		case <-ctx.Done(): // The caller has blocked that signal, or the thread has ended.
+		}
+	}
+	_ = syscall.Kill(os.Getpid(), markerSignal) // A process may signal itself.
+	waitForMarker()
+	signalEachThread(markerSignal, waitForMarker)
 }
 
 // closeSource closes source, and waits until --timeout passes without a rejection, or aborted ends. Once stopping has
