@@ -85,6 +85,9 @@ func (t *Tracker) computeOffset(instant Instant, date int64) int64 {
 	}
 	lowest, highest := t.Timeline.estimateTime(instant)
 	gain := t.Timeline.computeWallGain(instant, date)
+	if highest == Unbounded {
+		lowest, highest = t.Timeline.estimateTimeBeforeReadings(instant, date)
+	}
 	offset := max(date-highest-max(gain, 0), 0) + min(date-lowest-min(gain, 0), 0)
 	if max(offset, -offset) > allowance {
 		return 0

@@ -272,6 +272,18 @@ func (t *Timeline) estimateTime(instant Instant) (lowest, highest int64) {
 	return lowest, highest
 }
 
+// estimateTimeBeforeReadings is estimateTime for an instant before its boot's first reading, at which the wall clock has shown date.
+// What that clock has gained on the uptime until the reading may be a suspension.
+func (t *Timeline) estimateTimeBeforeReadings(instant Instant, date int64) (lowest, highest int64) {
+	index := t.findBoot(instant.Boot)
+	if index < 0 || len(t.Boots[index].Readings) == 0 || t.Boots[index].Readings[0].WallTime == 0 {
+		return -Unbounded, Unbounded
+	}
+	first := t.Boots[index].Readings[0]
+	elapsed := max(first.ReceivedAt-instant.Uptime, first.WallTime-date)
+	return first.Time - elapsed, first.Time - (first.SentAt - instant.Uptime)
+}
+
 // computeWallGain returns what a wall clock that has shown date at instant has gained on the uptime since the preceding reading.
 // A gain may be a suspension, after which the wall clock is right. A loss counts only as far as the uptime's drift explains it.
 func (t *Timeline) computeWallGain(instant Instant, date int64) int64 {

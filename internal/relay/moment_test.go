@@ -31,6 +31,31 @@ func (f *fixture) moveMachine(uptime, step time.Duration) {
 	f.startRelay()
 }
 
+// The machine reboots for 1 s, and the first answer of the tally takes another 3 s.
+func TestClockOffsetMovesNoEventAfterAReboot(t *testing.T) {
+	for name, test := range map[string]struct {
+		offset, step time.Duration
+		rebootSecond float64
+	}{
+		"ahead":                 {8 * time.Second, 0, 52},
+		"behind":                {-8 * time.Second, 0, 57},
+		"ahead until the boot":  {8 * time.Second, -8 * time.Second, 57},
+		"behind until the boot": {-8 * time.Second, 8 * time.Second, 52},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, oneSource).setAllowance(14 * time.Second)
+			d := f.startDaemon()
+			f.stepClockAt(20, test.offset)
+			f.reboot(d, test.rebootSecond, test.rebootSecond+1, test.step)
+			f.isCutOff = true
+			f.advanceTo(test.rebootSecond + 4)
+			f.isCutOff = false
+			f.requireCounts(59, 60)
+		})
+	}
+}
+
 func TestConfirmedClockOffsetMovesNoEvent(t *testing.T) {
 	inOutage := func(f *fixture, run func()) {
 		f.advanceTo(30)

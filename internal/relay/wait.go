@@ -57,6 +57,15 @@ func (r *Relay) computeDescriptorWait(h coverage.Heartbeat) time.Duration {
 	return wait
 }
 
+// computeReadingWait returns for how long h waits for the boot's first reading, which corrects its date. Only the heartbeats of a
+// clock that was wrong in the previous boot wait.
+func (r *Relay) computeReadingWait(h coverage.Heartbeat) time.Duration {
+	if _, isSameBoot := r.computeAge(h); !isSameBoot || r.tracker.Timeline.HasReading() || r.tracker.Latest[h.Source].Offset == 0 {
+		return 0
+	}
+	return r.descriptorWait.until - r.env.GetUptime()
+}
+
 // computePredecessorWait returns for how long h waits for the end of the previous run, which another connection may hold unread.
 func (r *Relay) computePredecessorWait(h coverage.Heartbeat) time.Duration {
 	latest := r.tracker.Latest[h.Source]

@@ -1,0 +1,13 @@
+# A reboot near a boundary moved events by a confirmed clock error
+
+**Found by** an independent model, testing the clients.
+
+**Symptom.** A clock is always 8 s ahead, and its machine reboots 7.5 s before a round's end. Both rounds included the relay, with 235 of 298 and 363 of 300 events.
+
+**Cause.** A heartbeat's date was corrected only by earlier readings of its own boot. So the first heartbeats of a boot had no correction, and one of them became the cut.
+
+**Fix.** The boot's first reading corrects the heartbeats before it. If the clock was wrong in the previous boot, they wait for that reading, for up to 10 s after the relay's start. Without it, the reboot remains a step of the clock that no reading has confirmed, and counts against `max_source_gap`.
+
+**Not chosen.** Keeping the previous boot's correction needs no wait, but moves events if the reboot has set the clock.
+
+**Test.** Two cases of `TestClockOffsetMovesNoEventAfterAReboot` fail without the fix. The other two have the rejected rule's error.
