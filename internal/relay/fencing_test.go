@@ -306,6 +306,26 @@ func TestOldCheckpointBeginsNoRoundAtAnotherCut(t *testing.T) {
 	}
 }
 
+// As above, but the tally shows the lost run's report only once, before the next round's descriptor, and then loses its disk.
+func TestOldCheckpointStaysInvalidAfterTheTallyHasLostTheReport(t *testing.T) {
+	f := newFixture(t, oneSource)
+	f.signRounds(14 * time.Second)
+	f.tally.announce(f.rounds[0].Signed)
+	f.startDaemon()
+	f.advanceTo(15)
+	snapshot := f.takeSnapshot()
+	f.advanceTo(60.55)
+	f.store = snapshot
+	f.tally.announce()
+	f.startRelay()
+	f.stepClockAt(60.6, -20*time.Second)
+	f.advanceTo(60.7)
+	delete(f.tally.reports, roundID)
+	f.tally.announce(f.rounds[1].Signed)
+	f.stepClockAt(60.9, 20*time.Second)
+	f.requireCause(70, "without a recent checkpoint")
+}
+
 // The lost run has committed the batch, and the round is closed before the keepers can refuse the run from the old disk.
 func TestOldCheckpointDecidesNoBatchWithoutTheKeepers(t *testing.T) {
 	f := newDescribedFixture(t, batchOnly)
