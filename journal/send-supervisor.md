@@ -17,7 +17,7 @@ exit statuses the other way, and its end shows that `send` has gone. The supervi
 | The supervisor drains the output after the end of `send`, and waits for its end | We built this first. A daemon that ignores SIGTERM, and used to end at its next failed write, then ran for ever, and no round counted. |
 | `send` as the subreaper, with a list of the children that it had at its start | That misses their orphans, and those of a container's health checks. |
 | The command as its own group's leader | `setsid` would fail in it, and `setsid(1)` would fork. It shares the supervisor's group instead. |
-| Giving the terminal to the command's group | Ctrl-Z would leave `send` in the way of the shell, and a script's background job would take the terminal from it. In the foreground, the command stays in the group of `send`. |
+| Giving the terminal to the command's group | Ctrl-Z would leave `send` in the way of the shell, and a script's background job would take the terminal from it. In the foreground, the command stays in the group of `send`, and [a witness](bugs/foreground-send-drops-sigint.md) tells the group's signals from its own. |
 | Dropping a signal that the supervisor gets too, to make `KillMode=mixed` needless | `killall kalcount` would then never reach the daemon. |
 
 **Cost.** A further process per command, which wakes five times a second. FreeBSD has the signal, but no lock and no subreaper. The lock alone [did not suffice](bugs/old-daemon-escapes-lock.md).

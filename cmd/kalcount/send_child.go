@@ -74,7 +74,8 @@ func notifyOfUnignoredSignals(signals chan<- os.Signal) {
 }
 
 func (c *childProcess) start() error {
-	supervisorID, err := c.startSupervisor()
+	sharesGroup := isInForeground()
+	supervisorID, err := c.startSupervisor(sharesGroup)
 	// The command must not inherit the limit on core files.
 	if err := cmp.Or(err, worker.ForbidCoreDumps()); err != nil {
 		return err
@@ -95,12 +96,16 @@ func (c *childProcess) start() error {
 	if c.reportLoss != nil {
 		signal.Notify(c.signals, forwardedSignals...)
 	}
-	go c.forwardSignals()
+	var witness signalWitness
+	if sharesGroup {
+		witness = startWitness()
+	}
+	go c.forwardSignals(witness)
 	go c.waitForExit()
 	return nil
 }
 
-func (c *childProcess) startSupervisor() (processID int, err error) {
+func (c *childProcess) startSupervisor(sharesGroup bool) (processID int, err error) {
 	defer c.outputWriter.Close()
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -121,8 +126,8 @@ func (c *childProcess) startSupervisor() (processID int, err error) {
 			defer unix.Close(*descriptor)
 		}
 	}
-	// In this process's group, the command would get a signal to that group twice. But only there can it use the terminal.
-	if isInForeground(os.Getpid()) {
+	// Only in this process's group can the command use the terminal.
+	if sharesGroup {
 		config.GroupID = syscall.Getpgrp()
 	}
 	supervisor, err := config.buildCommand(c.commandLine)
@@ -159,11 +164,12 @@ func (c *childProcess) reapChildren(supervisorID int) {
 	}
 }
 
-func (c *childProcess) forwardSignals() {
+// forwardSignals avoids a second copy of a signal, which many daemons take for an order to quit at once.
+func (c *childProcess) forwardSignals(witness signalWitness) {
+	defer witness.socket.Close()
 	for received := range c.signals {
-		// A terminal signals the child too, and many daemons take a second Ctrl-C for an order to quit at once.
-		if isFromTerminal := (received == syscall.SIGINT || received == syscall.SIGQUIT) && isInForeground(c.processID); !isFromTerminal {
-			c.sendSignal(received.(syscall.Signal))
+		if number := received.(syscall.Signal); !witness.takeSignal(number) || !c.sendRequest(number|witnessedFlag) {
+			c.sendSignal(number)
 		}
 	}
 }
@@ -180,16 +186,15 @@ func (c *childProcess) sendSignal(number syscall.Signal) {
 	}
 }
 
-// isInForeground reports whether the controlling terminal signals the group of the process.
-func isInForeground(processID int) bool {
+// isInForeground reports whether the controlling terminal signals the group of this process.
+func isInForeground() bool {
 	terminal, err := os.Open("/dev/tty")
 	if err != nil {
 		return false
 	}
 	defer terminal.Close()
-	foregroundID, foregroundErr := unix.IoctlGetInt(int(terminal.Fd()), unix.TIOCGPGRP)
-	groupID, groupErr := syscall.Getpgid(processID)
-	return errors.Join(foregroundErr, groupErr) == nil && groupID == foregroundID
+	foregroundID, err := unix.IoctlGetInt(int(terminal.Fd()), unix.TIOCGPGRP)
+	return err == nil && foregroundID == syscall.Getpgrp()
 }
 
 // outlastDaemon takes the place of a supervisor that has ended: it keeps this process, and so the daemon's lock, until the output ends.

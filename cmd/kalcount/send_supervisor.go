@@ -27,6 +27,8 @@ const (
 	outputEnded syscall.Signal = 0
 	// reapRequest and lastReapRequest ask for each exit so far, and then for childrenReaped and allWritersReaped respectively.
 	reapRequest, lastReapRequest syscall.Signal = 254, 255
+	// witnessedFlag is added to a signal that the witness has got too.
+	witnessedFlag syscall.Signal = 128
 	// orphanScanInterval bounds the lifetime of an orphan that cannot be shown to lack the command's output.
 	orphanScanInterval = 200 * time.Millisecond
 )
@@ -48,6 +50,8 @@ type supervisorConfig struct {
 	// ProcessIDVariables must have the command's process ID. IsLauncher is set in the process that stores it and executes the command.
 	ProcessIDVariables []string
 	IsLauncher         bool
+	// IsWitness selects runWitness, and no other field applies.
+	IsWitness bool
 }
 
 type childReportKind int
@@ -83,6 +87,8 @@ func init() {
 	}
 	if err == nil && config.IsLauncher {
 		err = launchCommand(config.ProcessIDVariables, os.Args[2:])
+	} else if err == nil && config.IsWitness {
+		runWitness()
 	} else if err == nil {
 		err = superviseCommand(config, os.Args[2:])
 	}
@@ -93,7 +99,7 @@ func init() {
 	os.Exit(0)
 }
 
-// buildCommand returns the command of a supervisor or launcher.
+// buildCommand returns the command of a supervisor, launcher or witness.
 func (config supervisorConfig) buildCommand(commandLine []string) (*exec.Cmd, error) {
 	path, pathErr := os.Executable()
 	text, err := json.Marshal(config)
@@ -156,6 +162,7 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 		return s.reports.Encode(childReport{StartError: err.Error()})
 	}
 	os.Stdout.Close()
+	ownSignals := startSignalRecorder()
 	s.sendReport(childReport{Kind: commandStarted, ProcessID: s.commandID})
 	go func(commandID int) {
 		// A ticker would let two scans follow each other without the interval.
@@ -199,8 +206,10 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 			case requested == lastReapRequest:
 				s.reapChildren()
 				s.sendReport(childReport{Kind: allWritersReaped})
+			// A signal that has reached this process too was for every kalcount process, as from pkill, and not for the command's group.
+			case requested&witnessedFlag != 0 && !ownSignals.takeSignal(requested&^witnessedFlag) && isInGroup(s.commandID, config.GroupID):
 			case s.commandID != 0:
-				_ = syscall.Kill(s.commandID, requested) // A command that has gained privileges keeps its lock instead.
+				_ = syscall.Kill(s.commandID, requested&^witnessedFlag) // A command that has gained privileges keeps its lock instead.
 			}
 		}
 	}
@@ -208,6 +217,11 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 		return lock.Release()
 	}
 	return nil
+}
+
+func isInGroup(processID, groupID int) bool {
+	actualID, err := syscall.Getpgid(processID)
+	return err == nil && actualID == groupID
 }
 
 func readSignals(control *os.File) <-chan syscall.Signal {

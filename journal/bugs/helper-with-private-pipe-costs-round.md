@@ -13,3 +13,6 @@ In one execution the pipe has control messages. In the other it has events that 
 The descriptors, the statuses and the output are the same, and the second total would lack events. So the finder's script still fails for that helper. A command that waits for its subprocess avoids it.
 
 **Test.** `TestPipeOfAHelperMayLeadToTheOutputUnlessItIsStandardError`.
+
+**Related**, from the same model. Two more clean stops cost the round, and the manual now names them. A helper that hides its descriptors looks like one that has the output.
+A last line without a newline, such as `Bye.`, looks like a block-buffered output whose rest, with its events, was never flushed.

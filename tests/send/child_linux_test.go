@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,7 +16,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
-	"github.com/kalvane/kalcount/tests/knownissue"
+	"github.com/kalvane/kalcount/tests/harness"
 )
 
 // attachTerminal gives the process a controlling terminal other than its standard input, and returns the master side.
@@ -43,7 +46,7 @@ func TestCtrlCReachesTheDaemonOnce(t *testing.T) {
 		master := send.attachTerminal()
 		// The pause keeps two signals from merging.
 		send.startProcess().waitForOutput("ready")
-		relay.WaitUntil(hasHeartbeat)
+		relay.WaitUntil(isForwarding)
 		send.sendSignal(syscall.SIGSTOP)
 		_, err := master.WriteString("\x03")
 		assert.RequireNoError(t, err)
@@ -57,20 +60,77 @@ func TestCtrlCReachesTheDaemonOnce(t *testing.T) {
 	}
 }
 
-func TestSignalToSendAloneReachesTheDaemonInATerminalsForeground(t *testing.T) {
-	t.Parallel()
-	// send forwards signals in order, and the shell runs the trap of the lower number first.
-	const daemon = `trap 'echo interrupted >&2' INT; trap 'exit 0' TERM; echo ready >&2; while :; do sleep 0.05; done`
+// startForegroundDaemon returns once send forwards signals. Its daemon prints "handled" at each signal of the given number.
+func startForegroundDaemon(t *testing.T, number syscall.Signal) *process {
+	const traps = `trap 'echo handled >&2' %d; trap 'echo answered >&2' USR1; trap 'exit 0' USR2; `
+	daemon := fmt.Sprintf(traps+`echo $PPID ready >&2; while :; do sleep 0.05; done`, number)
 	relay := startRelay(t)
-	send := prepareSend(t, relay, "--continuous", "--", "env", "--default-signal=INT", "sh", "-c", daemon)
+	send := prepareSend(t, relay, "--continuous", "--", "env", "--default-signal", "sh", "-c", "ulimit -c 0; "+daemon)
 	send.attachTerminal()
 	send.startProcess().waitForOutput("ready")
-	relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Heartbeats) > 1 })
-	var violation error
-	if !strings.Contains(send.sendSignal(syscall.SIGINT).sendSignal(syscall.SIGTERM).expectExit(0), "interrupted") {
-		violation = errors.New("the daemon has got no SIGINT")
+	relay.WaitUntil(isForwarding)
+	return send
+}
+
+// isForwarding holds once send has started its command, and passes signals on.
+func isForwarding(record streamtest.Record) bool { return len(record.Heartbeats) > 1 }
+
+func (p *process) listChildren() (processIDs []int) {
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", p.command.Process.Pid))
+	assert.RequireNoError(p.T, err)
+	for _, path := range paths {
+		text, _ := os.ReadFile(path) // The thread may have ended.
+		for field := range strings.FieldsSeq(string(text)) {
+			processID, err := strconv.Atoi(field)
+			assert.RequireNoError(p.T, err)
+			processIDs = append(processIDs, processID)
+		}
 	}
-	knownissue.ExpectFailure(t, "foreground-send-drops-sigint", violation, "no SIGINT")
+	return processIDs
+}
+
+func TestEachSignalReachesTheDaemonOnceInATerminalsForeground(t *testing.T) {
+	t.Parallel()
+	for _, number := range []syscall.Signal{syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGHUP} {
+		t.Run(number.String(), func(t *testing.T) {
+			t.Parallel()
+			send := startForegroundDaemon(t, number)
+			sendID := send.command.Process.Pid
+			// The third entry has every kalcount process, as for pkill. Each entry must leave no state that changes the next.
+			steps := [][]int{{sendID}, {-sendID}, append(send.listChildren(), sendID), {-sendID}, {sendID}}
+			for index, processIDs := range steps {
+				// The pause keeps two signals from merging.
+				send.sendSignal(syscall.SIGSTOP)
+				for _, processID := range processIDs {
+					assert.RequireNoError(t, syscall.Kill(processID, number))
+				}
+				time.Sleep(300 * time.Millisecond)
+				send.sendSignal(syscall.SIGCONT)
+				assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "the daemon's trap", func() bool {
+					return strings.Count(send.readOutput(), "handled") > index
+				}))
+				// send forwards signals in order, so the daemon's answer to this one shows that it has decided on the first.
+				send.sendSignal(syscall.SIGUSR1)
+				assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "the daemon's answer", func() bool {
+					return strings.Count(send.readOutput(), "answered") > index
+				}))
+			}
+			if count := strings.Count(send.sendSignal(syscall.SIGUSR2).expectExit(0), "handled"); count != len(steps) {
+				t.Errorf("the daemon got the signal %d times, expected %d", count, len(steps))
+			}
+		})
+	}
+}
+
+func TestSignalReachesTheDaemonAfterTheKillOfTheWitness(t *testing.T) {
+	t.Parallel()
+	send := startForegroundDaemon(t, syscall.SIGINT)
+	witnessIDs := slices.DeleteFunc(send.listChildren(), func(processID int) bool { return processID == send.findSupervisor() })
+	if len(witnessIDs) != 1 {
+		t.Fatalf("send has the children %v beside its supervisor, expected one", witnessIDs)
+	}
+	assert.RequireNoError(t, syscall.Kill(witnessIDs[0], syscall.SIGKILL))
+	send.sendSignal(syscall.SIGINT).waitForOutput("handled").sendSignal(syscall.SIGUSR2).expectExit(0)
 }
 
 func TestExitStatus0CoversNoWriterThatStaysInTheBackground(t *testing.T) {
