@@ -45,6 +45,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Coverage](coverage.md) | A round needs evidence that its sources ran |
 | [A relay's time](relay-time.md) | Rounds take a type that only the readings create, and the wall clock is corrected by them |
 | [A supervisor for `send`](send-supervisor.md) | A second process outlives `send`, and adopts only the command's orphans |
+| [A terminal's buffers](terminal-buffers.md) | The kernel keeps a daemon's last events, and filler could cost an event |
 | [Clock error](clock-error.md) | The present offset plus every correction since the round's start |
 | [Fencing](fencing.md) | One chain of enrollments per relay and round |
 | [Log files](log-files.md) | A log is followed by heartbeats, without a stored position |

@@ -70,6 +70,7 @@ func (s *eventSender) runDaemon(ctx context.Context) error {
 	}
 	stopping, _, release := watchSignals(ctx)
 	defer release()
+	go reclaimMainProcess(ctx)
 	pipe := &daemonPipe{descriptor: -1}
 	openOutput := os.Pipe
 	if !s.usesPipe {

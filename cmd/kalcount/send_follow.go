@@ -7,10 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"sync/atomic"
-	"time"
 
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/logfile"
@@ -64,7 +62,8 @@ func (s *eventSender) followLog(ctx context.Context) error {
 // copyStream returns once the relay has all of input, --timeout after the end of ended, or at the end of interrupted.
 func (s *eventSender) copyStream(ended, interrupted context.Context, input followedInput) error {
 	fmt.Fprintf(s.stderr, "%s: following\n", s.inputName)
-	if err := notifyServiceManager(); err != nil {
+	// systemd then starts the units that are ordered after one with Type=notify.
+	if err := notifyServiceManager("READY=1"); err != nil {
 		fmt.Fprintf(s.stderr, "cannot report readiness to NOTIFY_SOCKET: %v\n", err)
 	}
 	ctx, cancel := context.WithCancelCause(interrupted)
@@ -164,22 +163,4 @@ func (w *lineLimitWriter) Write(data []byte) (int, error) {
 		}
 	}
 	return len(data), nil
-}
-
-// notifyServiceManager lets systemd start the units that are ordered after one with Type=notify.
-func notifyServiceManager() error {
-	socketPath := os.Getenv("NOTIFY_SOCKET")
-	if socketPath == "" {
-		return nil
-	}
-	connection, err := net.DialUnix("unixgram", nil, &net.UnixAddr{Name: socketPath})
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	if err := connection.SetWriteDeadline(time.Now().Add(time.Second)); err != nil {
-		return err
-	}
-	_, err = connection.Write([]byte("READY=1"))
-	return err
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"strconv"
@@ -16,6 +17,7 @@ import (
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/runfile"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestDaemonThatHasChangedItsUserIsStoppedWithItsKilledSend(t *testing.T) {
@@ -173,4 +175,47 @@ func TestLinesOfABatchAreNumberedOnATerminal(t *testing.T) {
 	assert.RequireNoError(t, send.command.Stdout.(*os.File).Close())
 	output, _ := io.ReadAll(master) // It ends with EIO.
 	assert.ExpectText(t, string(output), "jsonl:3: not a JSON", "jsonl:4: warning", "jsonl:5: ")
+}
+
+// The test's own message stands for the daemon's. A send that systemd has not started, as in a script, must not claim the service.
+func TestSendReclaimsTheMainProcessOfItsService(t *testing.T) {
+	t.Parallel()
+	address := &net.UnixAddr{Name: streamtest.NewRelay(t).SocketPath + ".notify"}
+	manager, err := net.ListenUnixgram("unixgram", address)
+	assert.RequireNoError(t, err)
+	defer manager.Close()
+	startService := func(mainID string) *process {
+		relay := startRelay(t)
+		send := prepareSend(t, relay, "--continuous", "--", "cat")
+		send.prependShell("export NOTIFY_SOCKET=" + address.Name + " SYSTEMD_EXEC_PID=" + mainID).startProcess()
+		relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Heartbeats) > 3 })
+		return send
+	}
+	startService("1").endInput().expectExit(0)
+	send := startService("$$")
+	expected, buffer := fmt.Sprint("MAINPID=", send.command.Process.Pid), make([]byte, 100)
+	_, err = manager.WriteToUnix([]byte("MAINPID=2"), address)
+	assert.RequireNoError(t, errors.Join(err, manager.SetReadDeadline(time.Now().Add(waitTimeout))))
+	for hasChanged, message := false, ""; !hasChanged || message != expected; {
+		size, err := manager.Read(buffer)
+		assert.RequireNoError(t, err)
+		if message = string(buffer[:size]); message == "MAINPID=2" {
+			hasChanged = true
+		} else if message != expected {
+			t.Fatalf("the manager has got %q, expected %q", message, expected)
+		}
+	}
+	send.endInput().expectExit(0)
+}
+
+func TestMainProcessOfADaemonDoesNotReachTheServiceManager(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	managerPath := relay.SocketPath + ".notify"
+	send := prepareSend(t, relay, "--continuous", "--", "sh", "-c", `echo "<$NOTIFY_SOCKET>" >&2`)
+	var violation error
+	if output := send.prependShell("export NOTIFY_SOCKET=" + managerPath).startProcess().expectExit(0); strings.Contains(output, "<"+managerPath+">") {
+		violation = errors.New("the daemon has the manager's own socket, so nothing filters its MAINPID=")
+	}
+	knownissue.ExpectFailure(t, "daemon-takes-main-process", violation, "the manager's own socket")
 }
