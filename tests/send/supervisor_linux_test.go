@@ -180,7 +180,7 @@ func TestLinesOfABatchAreNumberedOnATerminal(t *testing.T) {
 // The test's own message stands for the daemon's. A send that systemd has not started, as in a script, must not claim the service.
 func TestSendReclaimsTheMainProcessOfItsService(t *testing.T) {
 	t.Parallel()
-	address := &net.UnixAddr{Name: streamtest.NewRelay(t).SocketPath + ".notify"}
+	address := &net.UnixAddr{Name: streamtest.NewRelay(t).SocketPath + ".notify", Net: "unixgram"}
 	manager, err := net.ListenUnixgram("unixgram", address)
 	assert.RequireNoError(t, err)
 	defer manager.Close()
