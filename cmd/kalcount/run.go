@@ -32,8 +32,9 @@ func newRunCommand(role config.Role) *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	runWithConfig(command, []config.Role{role}, func(cfg *config.Config, _ []string) error {
-		if role != config.Keeper {
-			if err := confine.RestartForHeap(); err != nil {
+		restarts := map[config.Role]func() error{config.Relay: confine.RestartForHeap, config.Tally: confine.RestartForRegisters}
+		if restart := restarts[role]; restart != nil {
+			if err := restart(); err != nil {
 				return err
 			}
 		}

@@ -78,7 +78,8 @@ func (r *Recorder) loadRound(id protocol.RoundID) (*Round, error) {
 func (r *Recorder) storeOrPollSibling(state *recording, err error) {
 	siblings := r.ledger.ListNodes(r.env.Key.Public())
 	if shares := r.takeShares(state, len(siblings) > 0); shares != nil {
-		record := state.published.BuildRecord(state.nonces, shares)
+		var record *Record
+		confine.Run(func() { record = state.published.BuildRecord(state.nonces, shares) })
 		for _, share := range shares {
 			confine.Erase(share)
 		}

@@ -87,7 +87,7 @@ func (r *Recorder) getRecording(round *protocol.Round) *recording {
 }
 
 // ProjectReport returns the tally's share of a masked report, or nil unless IsRecording holds.
-func (r *Recorder) ProjectReport(round *protocol.Round, masked vector.Vector) []uint64 {
+func (r *Recorder) ProjectReport(round *protocol.Round, masked vector.Vector) (words []uint64) {
 	if !r.IsRecording(round) {
 		return nil
 	}
@@ -98,7 +98,8 @@ func (r *Recorder) ProjectReport(round *protocol.Round, masked vector.Vector) []
 	}
 	expanded := state.projection
 	r.mutex.Unlock()
-	return expanded.ComputeShare(masked)
+	confine.Run(func() { words = expanded.ComputeShare(masked) })
+	return words
 }
 
 // AddShare takes over the tally's share of a report that is in the sum, or a keeper's encrypted share of an enrollment.

@@ -4,7 +4,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"strings"
 	"sync"
 	"testing"
 	"weak"
@@ -16,22 +15,21 @@ import (
 // tests/erasure searches real processes for what this package erases.
 
 func TestCanEraseHeapFollowsTheRuntime(t *testing.T) {
-	hasSetting := strings.HasSuffix(os.Getenv("GODEBUG"), heapSetting)
 	isSupported := runtime.GOOS == "linux" && (runtime.GOARCH == "amd64" || runtime.GOARCH == "arm64")
-	if actual := CanEraseHeap(); actual != (hasSetting && isSupported) {
+	if actual := CanEraseHeap(); actual != (hasSetting(heapSetting) && isSupported) {
 		t.Fatalf("CanEraseHeap is %t with GODEBUG=%q", actual, os.Getenv("GODEBUG"))
 	}
-	if !hasSetting {
-		repeatWithHeapVariable(t)
+	if !hasSetting(heapSetting) {
+		repeatWithSetting(t, heapSetting)
 	}
 }
 
-// repeatWithHeapVariable runs the calling test in a child process that has GetHeapVariable.
-func repeatWithHeapVariable(t *testing.T) {
+// repeatWithSetting runs the calling test in a child process whose GODEBUG ends with setting.
+func repeatWithSetting(t *testing.T, setting string) {
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-	command.Env = append(os.Environ(), GetHeapVariable())
+	command.Env = append(os.Environ(), formatVariable(setting))
 	if output, err := command.CombinedOutput(); err != nil {
-		t.Errorf("with %s: %v\n%s", GetHeapVariable(), err, output)
+		t.Errorf("with %s: %v\n%s", setting, err, output)
 	}
 }
 
@@ -85,8 +83,8 @@ func TestRunWithHeapDoesNotRetainTheFunction(t *testing.T) {
 
 // The padding is less than a quarter of a stack that an earlier call has grown.
 func TestCollectionDoesNotMoveAGrownStack(t *testing.T) {
-	if !strings.HasSuffix(os.Getenv("GODEBUG"), heapSetting) {
-		repeatWithHeapVariable(t)
+	if !hasSetting(heapSetting) {
+		repeatWithSetting(t, heapSetting)
 		return
 	}
 	useStack(100)

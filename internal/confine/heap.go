@@ -17,17 +17,31 @@ import (
 // it does not overwrite the old copy of a stack. The runtime reads both only from the environment, at start-up.
 const heapSetting = "gcshrinkstackoff=1,clobberfree=1"
 
+// registerSetting is heapSetting without the runtime's preemption signals. Each saves a thread's registers, with whatever
+// the last copy has left in them, where only the next one overwrites them.
+const registerSetting = "asyncpreemptoff=1," + heapSetting
+
 // GetHeapVariable returns the environment entry that a process needs for RunWithHeap.
-func GetHeapVariable() string {
-	return "GODEBUG=" + strings.TrimPrefix(os.Getenv("GODEBUG")+","+heapSetting, ",")
+func GetHeapVariable() string { return formatVariable(heapSetting) }
+
+func formatVariable(setting string) string {
+	return "GODEBUG=" + strings.TrimPrefix(os.Getenv("GODEBUG")+","+setting, ",")
 }
 
+func hasSetting(setting string) bool { return strings.HasSuffix(os.Getenv("GODEBUG"), setting) }
+
 // RestartForHeap replaces this process by the same command with GetHeapVariable, unless it has that already.
-func RestartForHeap() error {
-	if strings.HasSuffix(os.Getenv("GODEBUG"), heapSetting) {
+func RestartForHeap() error { return restartWithSetting(heapSetting) }
+
+// RestartForRegisters is RestartForHeap for a process that copies secrets outside Run. EraseGarbage then ends its idle
+// threads, so it must not start a child with Pdeathsig.
+func RestartForRegisters() error { return restartWithSetting(registerSetting) }
+
+func restartWithSetting(setting string) error {
+	if hasSetting(setting) {
 		return nil
 	}
-	name, value, _ := strings.Cut(GetHeapVariable(), "=")
+	name, value, _ := strings.Cut(formatVariable(setting), "=")
 	path, err := os.Executable()
 	if err != nil {
 		// A job in a chroot may have no /proc.

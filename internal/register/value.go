@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -108,11 +109,12 @@ func (v Value) encodeChange(base Value) *protocol.RegisterDelta {
 }
 
 // getHeadDigest returns the zero value for an empty head.
-func (v Value) getHeadDigest() codec.Digest {
-	if len(v.Head) == 0 {
-		return codec.Digest{}
+func (v Value) getHeadDigest() (digest codec.Digest) {
+	if len(v.Head) > 0 {
+		// The hash copies the last block to the stack, and a shard's head is a partial sum of reports.
+		confine.Run(func() { digest = codec.HashBytes(v.Head) })
 	}
-	return codec.HashBytes(v.Head)
+	return digest
 }
 
 // omitHead removes the head of v from delta, its encoding. Otherwise every read would send it to every replica.

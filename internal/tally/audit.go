@@ -2,6 +2,7 @@ package tally
 
 import (
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/vector"
 )
@@ -21,8 +22,13 @@ func (t *Tally) recordShareOnCommit(s *shard, relayIndex int, record relayRecord
 
 // recordRepeatedShare recovers the share of a report whose first confirmation was lost with its commit's answer or its node.
 func (t *Tally) recordRepeatedShare(s *shard, relayIndex int, report *protocol.Report) {
+	if !t.audits.IsRecording(s.c.round) {
+		return
+	}
+	var digest codec.Digest
+	confine.Run(func() { digest = codec.HashBytes(report.Vector) })
 	known, _ := s.getRecord(relayIndex)
-	if !t.audits.IsRecording(s.c.round) || known.vector != report.ComputeFingerprint(codec.HashBytes(report.Vector)) {
+	if known.vector != report.ComputeFingerprint(digest) {
 		return
 	}
 	if masked, err := vector.FromBytes(s.c.round.GetShape(s.c.roster.Relays[relayIndex].Roles), report.Vector); err == nil {

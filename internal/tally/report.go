@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -53,12 +54,16 @@ func (c *collection) checkReport(relayIndex int, report *protocol.Report) (maske
 	}
 	relay := &c.roster.Relays[relayIndex]
 	masked, err = vector.FromBytes(c.round.GetShape(relay.Roles), report.Vector)
-	if err == nil {
+	if err != nil {
+		return masked, fingerprint, err
+	}
+	// The hash and the residue copy words of the vector to the stack.
+	confine.Run(func() {
 		fingerprint, err = c.round.CheckReport(relay.PublicKey, report)
-	}
-	if err == nil && masked.ComputeResidue() != residue {
-		err = errors.New("the report fails its checksum, so its masks would not cancel")
-	}
+		if err == nil && masked.ComputeResidue() != residue {
+			err = errors.New("the report fails its checksum, so its masks would not cancel")
+		}
+	})
 	return masked, fingerprint, err
 }
 

@@ -1,6 +1,9 @@
 package erasure
 
 import (
+	"bytes"
+	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -29,6 +32,12 @@ func (f *fixture) expectTallyErasure(t *testing.T, secrets ...secret) {
 // The keepers could unmask a report, so the memory of an honest tally must not keep one.
 func TestReportsLeaveTheTallysMemoryWithTheirRound(t *testing.T) {
 	f := startFixture(t, longPublishTimeout, 1)
+	// A preemption would save the registers with words of a report, but in only about one of 100 runs.
+	environment, err := os.ReadFile(fmt.Sprintf("/proc/%d/environ", f.Tally.GetProcessID()))
+	assert.RequireNoError(t, err)
+	if !bytes.Contains(environment, []byte("asyncpreemptoff=1")) {
+		t.Error("the tally runs without asyncpreemptoff=1")
+	}
 	var reports [][]byte
 	for index, r := range f.relays {
 		if index == len(f.relays)-1 {
