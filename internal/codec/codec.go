@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -52,12 +53,18 @@ func newDecoder(maxElementCount int) cbor.DecMode {
 	return mode
 }
 
+// encodeBuffers replaces the library's pool, whose buffers keep the end of each encoding, such as a masked sum, until a longer one.
+var encodeBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 // Encode returns the canonical encoding of value. It panics on a type that CBOR cannot represent.
 func Encode(value any) []byte {
-	data, err := encoder.Marshal(value)
-	if err != nil {
-		panic(fmt.Sprintf("encode %T: %v", value, err))
-	}
+	buffer := encodeBuffers.Get().(*bytes.Buffer)
+	EncodeTo(buffer, value)
+	data := make([]byte, buffer.Len())
+	copy(data, buffer.Bytes())
+	clear(buffer.Bytes())
+	buffer.Reset()
+	encodeBuffers.Put(buffer)
 	return data
 }
 
