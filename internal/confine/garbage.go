@@ -3,7 +3,6 @@ package confine
 import (
 	"context"
 	"runtime"
-	"sync"
 	"time"
 )
 
@@ -25,7 +24,7 @@ func EraseGarbageRegularly(ctx context.Context) {
 }
 
 // EraseGarbage overwrites every unreachable object of the heap, if CanEraseHeap holds. After RestartForRegisters it also
-// discards the registers of idle threads.
+// discards the registers of idle threads, and overwrites those that a signal has saved.
 func EraseGarbage() {
 	if CanEraseHeap() {
 		// A sync.Pool releases an idle object at the second collection.
@@ -33,23 +32,6 @@ func EraseGarbage() {
 		runtime.GC()
 	}
 	if hasSetting(registerSetting) {
-		endIdleThreads()
+		eraseThreads()
 	}
-}
-
-// endIdleThreads occupies as many threads at once as the process has, for which the runtime takes every idle one. A thread
-// ends with the goroutine that has locked it, except for the main thread, which is parked for good.
-func endIdleThreads() {
-	threadCount, _ := runtime.ThreadCreateProfile(nil)
-	var locked, ended sync.WaitGroup
-	locked.Add(threadCount)
-	for range threadCount {
-		ended.Go(func() {
-			runtime.LockOSThread()
-			eraseRegisters()
-			locked.Done()
-			locked.Wait()
-		})
-	}
-	ended.Wait()
 }
