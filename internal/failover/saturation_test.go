@@ -1,6 +1,7 @@
 package failover_test
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // countDialedNodes returns the number of other nodes that a relay dials within 10 s of a request, if every node answers each
@@ -62,44 +64,64 @@ func TestTallyThatAnnouncesItsDelayGetsNoFurtherHandshakes(t *testing.T) {
 	}
 }
 
+// countClosedConnections runs a relay with a request for 10 minutes, in which every node answers each probe after answerTime.
+func countClosedConnections(t *testing.T, answerTime time.Duration) (closedCount, answerCount int) {
+	peers := nodetest.NewPeers(t)
+	round := peers.BuildRound(t, nodetest.RoundID)
+	start := round.ID.Time()
+	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
+	selector := failover.Selector{Env: env}
+	tally := peers.Generations[0].Tally
+	tally.OtherAddresses = []string{"a.example:1", "b.example:1"}
+	selector.UpdatePlan(tally, nil, round)
+	sentAt := map[string]time.Time{}
+	var closed []string
+	env.CloseIfSilent = func(peer network.Collector, _ time.Duration) { closed = append(closed, peer.Address) }
+	for ; runtime.Now().Sub(start) < 10*time.Minute; runtime.SetTime(runtime.Now().Add(100 * time.Millisecond)) {
+		for _, address := range selector.Step(node.NewAlarm(runtime.Now(), time.Minute), start, false) {
+			if selector.BeginProbe(address) {
+				sentAt[address] = runtime.Now()
+			}
+		}
+		for _, address := range closed {
+			closedCount++
+			delete(sentAt, address)
+			selector.EndProbe(address, os.ErrDeadlineExceeded, false)
+		}
+		closed = nil
+		for _, address := range selector.ListAddresses() {
+			if instant, isProbing := sentAt[address]; isProbing && runtime.Now().Sub(instant) >= answerTime {
+				answerCount++
+				delete(sentAt, address)
+				selector.EndProbe(address, nil, false)
+			}
+		}
+	}
+	return closedCount, answerCount
+}
+
 // Other processes take the nodes' CPU time, which no announcement has foreseen. The relay cannot tell that from a failure, and dials
 // each node. It must then keep those connections for long enough to get an answer.
 func TestSaturatedTallyGetsNoRepeatedHandshakes(t *testing.T) {
 	for _, answerTime := range []time.Duration{4 * time.Second, 12 * time.Second, 19 * time.Second} {
-		peers := nodetest.NewPeers(t)
-		round := peers.BuildRound(t, nodetest.RoundID)
-		start := round.ID.Time()
-		env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
-		selector := failover.Selector{Env: env}
-		tally := peers.Generations[0].Tally
-		tally.OtherAddresses = []string{"a.example:1", "b.example:1"}
-		selector.UpdatePlan(tally, nil, round)
-		sentAt := map[string]time.Time{}
-		closedCount, answerCount := 0, 0
-		var closed []string
-		env.CloseIfSilent = func(peer network.Collector, _ time.Duration) { closed = append(closed, peer.Address) }
-		for ; runtime.Now().Sub(start) < 10*time.Minute; runtime.SetTime(runtime.Now().Add(100 * time.Millisecond)) {
-			for _, address := range selector.Step(node.NewAlarm(runtime.Now(), time.Minute), start, false) {
-				if selector.BeginProbe(address) {
-					sentAt[address] = runtime.Now()
-				}
-			}
-			for _, address := range closed {
-				closedCount++
-				delete(sentAt, address)
-				selector.EndProbe(address, os.ErrDeadlineExceeded, false)
-			}
-			closed = nil
-			for _, address := range selector.ListAddresses() {
-				if instant, isProbing := sentAt[address]; isProbing && runtime.Now().Sub(instant) >= answerTime {
-					answerCount++
-					delete(sentAt, address)
-					selector.EndProbe(address, nil, false)
-				}
-			}
-		}
-		if closedCount > 2 || answerCount == 0 {
+		if closedCount, answerCount := countClosedConnections(t, answerTime); closedCount > 2 || answerCount == 0 {
 			t.Errorf("with answers after %s the relay has closed %d connections and got %d answers, expected at most 2 and some", answerTime, closedCount, answerCount)
 		}
 	}
+}
+
+func TestSaturatedTallyGetsNoFurtherHandshakes(t *testing.T) {
+	var violation error
+	if dialedCount := countDialedNodes(t, 5*time.Second, protocol.Admission{}); dialedCount > 0 {
+		violation = fmt.Errorf("the relay has dialed %d other nodes, although all are equally saturated", dialedCount)
+	}
+	knownissue.ExpectFailure(t, "slow-links-delay-results", violation, "dialed 2 other nodes")
+}
+
+func TestSaturatedTallyLosesAtMostOneConnectionPerRelay(t *testing.T) {
+	var violation error
+	if closedCount, _ := countClosedConnections(t, 19*time.Second); closedCount > 1 {
+		violation = fmt.Errorf("the relay has closed %d connections, expected at most 1", closedCount)
+	}
+	knownissue.ExpectFailure(t, "slow-links-delay-results", violation, "closed 2 connections")
 }
