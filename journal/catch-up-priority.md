@@ -22,6 +22,8 @@ It stays, because every request handler takes that mutex.
 
 **Why not the fastest.** Pausing the history gains 2 to 3 s more, but a round with too few relays is closing for 20 hours, and the collector would answer 503 for as long.
 
+Since changed: at most [two old results](bugs/history-delays-join.md) are in transfer.
+
 **Why writes and not fetches.** A review showed that with one fetch at a time, one slow keeper holds up everything: at 2 s per fetch, 25 of 30 results took 16 s instead of 0.06 s, in virtual time.
 The disk is what the closing round needs, so the answers queue instead. A second review showed that queued answers then held every fetch slot, which delayed a new descriptor by up to six stored results.
 

@@ -15,13 +15,46 @@ import (
 func (l *Ledger) startFetches(p *peer, alarm *node.Alarm, timing Timing) {
 	for index := range p.fetches {
 		id, found := l.choosePending(p)
-		if !found || index > 0 && (!p.isResponsive() || p.fetches[0].LastError != nil) || index == len(p.fetches)-1 && l.isLowPriorityFetch(p, id) {
+		if !found || index > 0 && (!p.isResponsive() || p.fetches[0].LastError != nil) {
+			return
+		}
+		if l.isLowPriorityFetch(p, id) && (index == len(p.fetches)-1 || !l.pollLowPriorityLimit(p, alarm)) {
 			return
 		}
 		if slot := &p.fetches[index]; slot.Begin(alarm) {
 			l.requestEvidence(p, slot, id, timing)
 		}
 	}
+}
+
+// maxLowPriorityTransferCount leaves most of a slow link to the open rounds, which a node with an empty disk must join.
+const maxLowPriorityTransferCount = 2
+
+// pollLowPriorityLimit reports whether p may get a fetch of low priority. The transfers are from different peers, and one without
+// progress for hedgeDelay does not count, so that no slow peer delays the whole history.
+func (l *Ledger) pollLowPriorityLimit(p *peer, alarm *node.Alarm) bool {
+	transferCount := 0
+	for _, other := range l.peers {
+		for index := range other.fetches {
+			slot := &other.fetches[index]
+			if !slot.IsRunning() || !slot.isLowPriority {
+				continue
+			}
+			idleTime := l.env.GetUptime() - slot.sentAt
+			if l.env.GetProgressAge != nil {
+				if age, isKnown := l.env.GetProgressAge(other.Collector); isKnown {
+					idleTime = min(idleTime, age)
+				}
+			}
+			if alarm.PollDeadline(alarm.Now.Add(hedgeDelay - idleTime)) {
+				continue
+			}
+			if transferCount++; other == p || transferCount == maxLowPriorityTransferCount {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // isLowPriorityFetch reports whether round id is new to the ledger and decided at p, while a later round is closing.
@@ -42,6 +75,13 @@ func (l *Ledger) isLowPriorityFetch(p *peer, id protocol.RoundID) bool {
 		slices.ContainsFunc(p.pending[index:], func(later protocol.RoundID) bool {
 			return !isDecided(p.inventories[later]) && isClosing(p.inventories[later].Times)
 		})
+}
+
+// IsFetchingNewRound reports whether the ledger lacks round id, and is fetching it from a peer that answers its polls.
+func (l *Ledger) IsFetchingNewRound(id protocol.RoundID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.findEntry(id) == nil && slices.ContainsFunc(l.peers, func(p *peer) bool { return p.isFetching(id) && p.isResponsive() })
 }
 
 func (l *Ledger) lacksEvidence(remote protocol.Inventory) bool {
@@ -132,6 +172,8 @@ func (l *Ledger) requestEvidence(p *peer, slot *fetch, id protocol.RoundID, timi
 	isLowPriority := l.isLowPriorityFetch(p, id)
 	slot.round = id
 	slot.isAbandoned = false
+	slot.isLowPriority = isLowPriority
+	slot.sentAt = l.env.GetUptime()
 	node.Request(l.env, p.Collector, &protocol.FetchRequest{Inventory: local}, timing.RequestTimeout, func(evidence *protocol.Evidence, err error) {
 		if err == nil {
 			if isLowPriority {

@@ -1,8 +1,9 @@
 package ledger_test
 
 import (
-	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -98,19 +99,35 @@ func TestHistoryIsStoredOneAtATimeWhileARoundCloses(t *testing.T) {
 	}
 }
 
-func TestHistoryLeavesOneFetchSlotPerPeerWhileALaterRoundCloses(t *testing.T) {
+// stalledFetchRuntime leaves every FetchRequest unanswered, and counts them by peer.
+type stalledFetchRuntime struct {
+	*nodetest.Runtime
+	fetchCounts map[string]int
+}
+
+func (r *stalledFetchRuntime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+	if _, isFetch := request.(*protocol.FetchRequest); isFetch {
+		r.fetchCounts[peer.Name]++
+	} else {
+		r.Runtime.Call(peer, request, timeout, done)
+	}
+}
+
+func TestHistoryLeavesOneFetchSlotPerPeerAndMostOfTheLinkWhileALaterRoundCloses(t *testing.T) {
 	peers := nodetest.NewPeers(t)
 	round := peers.BuildRound(t, roundID)
 	for name, test := range map[string]struct {
-		step          protocol.RoundID
-		hasResult     bool
-		expectedCount int
+		step                     protocol.RoundID
+		hasResult, isProgressing bool
+		// expectedCounts has the concurrent fetches of each peer that has any.
+		expectedCounts []int
 	}{
-		"earlier results":     {-60, true, 2 * nodetest.KeeperCount},
-		"later results":       {60, true, 3 * nodetest.KeeperCount},
-		"earlier open rounds": {-60, false, 3 * nodetest.KeeperCount},
+		"earlier results in transfer": {-60, true, true, []int{1, 1}},
+		"earlier results that stall":  {-60, true, false, slices.Repeat([]int{2}, nodetest.KeeperCount)},
+		"later results":               {60, true, true, slices.Repeat([]int{3}, nodetest.KeeperCount)},
+		"earlier open rounds":         {-60, false, true, slices.Repeat([]int{3}, nodetest.KeeperCount)},
 	} {
-		source, c := openCollector(peers, nodetest.NewStore()), openCollector(peers, nodetest.NewStore())
+		source := openCollector(peers, nodetest.NewStore())
 		for index := range protocol.RoundID(historyCount) {
 			published := peers.BuildPublication(t, roundID+test.step*(index+1), protocoltest.Outcome{})
 			evidence := &protocol.Evidence{Round: published.Round.ID, Descriptor: &published.Round.Signed}
@@ -119,24 +136,21 @@ func TestHistoryLeavesOneFetchSlotPerPeerWhileALaterRoundCloses(t *testing.T) {
 			}
 			assert.RequireNoError(t, source.Merge(evidence))
 		}
+		env, runtime := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), peers.BuildSettings(), round.Times.GetEndTime())
+		stalled := &stalledFetchRuntime{runtime, map[string]int{}}
+		env.Runtime = stalled
+		env.GetProgressAge = func(network.Collector) (time.Duration, bool) { return 0, test.isProgressing }
+		c := &collector{ledger.Open(env), runtime}
 		assert.RequireNoError(t, c.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))
-		c.runtime.SetTime(round.Times.GetEndTime())
-		source.runtime.SetTime(round.Times.GetEndTime())
-		callCount, firstBatchCount := 0, 0
-		c.runtime.OnCall = func(request protocol.Message, _ time.Duration) {
-			if _, isFetch := request.(*protocol.FetchRequest); isFetch {
-				callCount++
-			}
+		for second := range time.Duration(5) {
+			runtime.SetTime(round.Times.GetEndTime().Add(second * time.Second))
+			source.runtime.SetTime(runtime.Now())
+			runtime.RunUntilIdle(c, func(_ network.Collector, request protocol.Message) protocol.Message {
+				return source.HandleSync(request.(*protocol.SyncRequest))
+			})
 		}
-		c.runtime.RunUntilIdle(c, func(_ network.Collector, request protocol.Message) protocol.Message {
-			if fetch, isFetch := request.(*protocol.FetchRequest); isFetch {
-				firstBatchCount = cmp.Or(firstBatchCount, callCount)
-				return source.HandleFetch(fetch)
-			}
-			return source.HandleSync(request.(*protocol.SyncRequest))
-		})
-		if firstBatchCount != test.expectedCount {
-			t.Errorf("%s: %d concurrent fetches, expected %d", name, firstBatchCount, test.expectedCount)
+		if counts := slices.Collect(maps.Values(stalled.fetchCounts)); !slices.Equal(counts, test.expectedCounts) {
+			t.Errorf("%s: the peers have %v concurrent fetches, expected %v", name, counts, test.expectedCounts)
 		}
 	}
 }

@@ -59,8 +59,10 @@ const maxFetchesPerPeer = 3
 // fetch is a slot for one FetchRequest at a time.
 type fetch struct {
 	node.Retry
-	// round is valid while the request is running.
-	round protocol.RoundID
+	// These are valid while the request is running. sentAt is an uptime.
+	round         protocol.RoundID
+	sentAt        time.Duration
+	isLowPriority bool
 	// isAbandoned is set if the request has gone to an earlier process of the peer. It then delays no other fetch.
 	isAbandoned bool
 }
