@@ -62,6 +62,6 @@ Single runs on shared cores. The sweep's row counts from the scheduled deadline,
 
 - On a full link a node that hangs while it answers polls is replaced later, by up to 30 s, and a failed peer is noticed up to two sync intervals later.
 - Two polls take as long as the first takeover's delay. So a load that begins on an idle link can still get a second coordinator.
-- In a short schedule on a full link, a closing can delay the next descriptors beyond their round's start.
+- In a short schedule on a full link, a closing can delay the next descriptors of [many relays](bugs/closing-withholds-descriptor.md) beyond their round's start.
 
 **Tests.** `TestQuarterOfThePlannedRateCarriesASmallRound` on real TCP, `TestBurstsAfterTheLinkHasSlowedBeginWithASmallWindow`, `TestPollsCarryOnlyChanges`, `TestPollsCarryOnlyNewEscrowKeys`, `TestQueueDelayNeedsTwoSlowPolls`, `TestProposalPrecedesPollsAtASlowKeeper`, `TestFullLinksDelayATakeover`, `TestWindowRegrowsOnceTheLinkIsFaster`, `TestTrialAddsFewSmallTransfersOnALongPath` and `TestRelayProbesTheOnlyNodeWhileARoundIsOverdue`.

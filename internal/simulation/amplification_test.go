@@ -120,15 +120,21 @@ func TestSlowFirstVoteCausesNoTakeover(t *testing.T) {
 }
 
 // The tally's links are full whenever a node sends a descriptor, which takes longer than the usual delays of both takeovers. The first
-// is due before two polls have shown that.
+// is due before two polls have shown that. In most schedules the last node's fetch of the descriptor outlasts its delay.
 func TestFullLinksDelayATakeover(t *testing.T) {
+	for seed := range uint64(4) {
+		checkTakeoverOnFullLinks(t, seed)
+	}
+}
+
+func checkTakeoverOnFullLinks(t *testing.T, seed uint64) {
 	size := newSmallLayout(3, 1, 1, 1)
 	size.schedule.RoundDuration = time.Minute
 	size.schedule.EnrollWindow = 30 * time.Second
 	size.schedule.ReportGrace = 10 * time.Second
 	size.schedule.PublishTimeout = 2 * time.Minute
 	senders := map[string]bool{}
-	s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "full links", layout: size, plan: func(s *simulator) {
+	s := runSchedule(t, runOptions{seed: seed, isLogged: *isLogged, profile: &profile{name: "full links", layout: size, plan: func(s *simulator) {
 		s.setHorizon(2)
 		s.runFaultStep(time.Second-s.now, func() {
 			s.encodesPolls = true
@@ -145,7 +151,7 @@ func TestFullLinksDelayATakeover(t *testing.T) {
 		})
 	}}})
 	if s.violation != "" || len(senders) == 0 || senders["tally.2"] {
-		t.Errorf("these nodes have described a round, expected some but not the last: %v; violation: %q", senders, s.violation)
+		t.Errorf("seed %d: these nodes have described a round, expected some but not the last: %v; violation: %q", seed, senders, s.violation)
 	}
 }
 

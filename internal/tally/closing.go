@@ -7,10 +7,14 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
+
+// A node yields for yieldFactor times its longest request, and for at most 1 / yieldExpiryDivisor of the time until the expiry.
+const yieldFactor, yieldExpiryDivisor = 2, 4
 
 // closing holds the state of the AdvanceRequests of one round. It is volatile: keepers repeat their releases.
 type closing struct {
@@ -37,6 +41,8 @@ type closing struct {
 	startedAt, transferTime time.Time
 	// sentAt has the time of the latest request, by keeper.
 	sentAt []time.Time
+	// longestRequest is the longest time for which a request has been seen running since startedAt.
+	longestRequest time.Duration
 }
 
 // advanceKeepers sends an AdvanceRequest to each keeper whose state it would change.
@@ -90,7 +96,9 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 		// A node that returns would repeat every transfer of the one that has taken over.
 		return state.startedAt.IsZero() && slot < len(r.progress.siblings) && r.progress.siblings[slot].isClosing
 	}
-	if state.standby.pollTakeover(t, len(due) > 0, precedes, t.estimateStepTimes(r, entry, alarm.Now, timing), alarm, timing) {
+	stepTimes := t.estimateStepTimes(r, entry, alarm.Now, timing)
+	state.updateLongestRequest(alarm.Now)
+	if state.standby.pollTakeover(t, len(due) > 0, precedes, stepTimes, alarm, timing) && !t.pollYield(r, entry, stepTimes, alarm) {
 		state.isActive = state.isActive || len(due) > 0 && entry.Inventory.Votes != 0
 		for _, sendRequest := range due {
 			sendRequest()
@@ -102,6 +110,28 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 		releases := state.releases
 		t.env.Go(func() { t.assembleResult(r, entry, releases) })
 	}
+}
+
+func (c *closing) updateLongestRequest(now time.Time) {
+	for keeperIndex, sentAt := range c.sentAt {
+		if c.retries[keeperIndex].IsRunning() && !c.startedAt.IsZero() && !sentAt.Before(c.startedAt) {
+			c.longestRequest = max(c.longestRequest, now.Sub(sentAt))
+		}
+	}
+}
+
+// pollYield reports whether a node that has taken over leaves the next step to an earlier one that is closing the round too. If its own
+// requests are slow, the slow link is not that of the earlier node, and both would share it. Fast requests cause no wait.
+func (t *Tally) pollYield(r *round, entry *ledger.Entry, stepTimes map[int]time.Duration, alarm *node.Alarm) bool {
+	state := &r.closing
+	return state.longestRequest >= progressDelay && slices.ContainsFunc(t.listSiblings(), func(sibling ledger.PeerStatus) bool {
+		slot := sibling.Slot
+		if !t.isEarlierSlot(slot) || stepTimes[slot] == 0 || slot >= len(r.progress.siblings) || !r.progress.siblings[slot].isClosing {
+			return false
+		}
+		idleSince := findLatest(findLatest(state.standby.dueSince, state.standby.lastProgress), sibling.LinkBusyAt)
+		return !alarm.PollElapsed(idleSince, min(yieldFactor*state.longestRequest, entry.Times.GetExpiryTime().Sub(idleSince)/yieldExpiryDivisor))
+	})
 }
 
 func countClosingSteps(inventory protocol.Inventory) int {
@@ -155,9 +185,15 @@ func (t *Tally) canAdvance(entry *ledger.Entry, keeperIndex int, remote protocol
 	case local.Votes != 0 || (local.HasProposal() && keeperIndex == 0):
 		return true
 	case remote.LacksDescriptor(local) || remote.LacksRoster(local):
-		return true
+		return !t.awaitsFirstPoll(entry.Network.Keepers[keeperIndex].PublicKey)
 	}
 	return !entry.Round.IsCurrentVersion() || hasStarted && t.hasLostKey(entry, keeperIndex)
+}
+
+// awaitsFirstPoll reports whether a keeper is polled and has not answered since the start, so that its inventories are unknown.
+func (t *Tally) awaitsFirstPoll(key identity.PublicKey) bool {
+	nodes := t.ledger.ListNodes(key)
+	return len(nodes) > 0 && !slices.ContainsFunc(nodes, func(status ledger.PeerStatus) bool { return !status.LastContact.IsZero() })
 }
 
 // hasLostKey reports whether a keeper's status, requested after the descriptor was signed, lacks its round key.

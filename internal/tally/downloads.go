@@ -111,6 +111,7 @@ func (t *Tally) stepDownloads(alarm *node.Alarm, timing ledger.Timing) {
 		isDelayingReports := c.isAdvancing(alarm.Now) && !alarm.PollElapsed(c.getLastDelay(), timing.SyncInterval+maxPromptWait)
 		return isDelayingReports || isQueueLong && c.pollClosingPeriod(alarm)
 	})
+	isPaused = isPaused && !slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool { return t.pollDownloadPriority(c, alarm) })
 	t.announcer.areDownloadsPaused = isPaused
 	downloads.SetPaused(protocol.UploadClass{}, isPaused)
 	downloads.Step(alarm)
@@ -119,6 +120,13 @@ func (t *Tally) stepDownloads(alarm *node.Alarm, timing ledger.Timing) {
 		extraTimeout = max(extraTimeout, downloads.ComputeExtraTimeout())
 	}
 	t.extraTimeout.Store(int64(extraTimeout))
+}
+
+// pollDownloadPriority reports whether the round of c is about to start, and its descriptors are too few to delay an earlier round
+// for long. A relay that gets the descriptor after the start is excluded.
+func (t *Tally) pollDownloadPriority(c *collection, alarm *node.Alarm) bool {
+	return len(c.round.Signed.Body)*t.countOwnRelays(c) <= maxUnpacedSize &&
+		!pollYieldTime(alarm, c.round.ID, c.round.Measurement.Schedule) && alarm.Now.Before(c.round.ID.Time())
 }
 
 // pollClosingPeriod reports whether the round's scans and consents are due. A long queue of downloads yields to them, because it fills the

@@ -35,4 +35,5 @@ So the throughput no longer falls to zero, but a round can still be lost that th
 
 **Cost.** While a node is saturated, new connections wait longer, also those of collectors. After a slow probe, a relay keeps a dead connection for longer, at most for the call's timeout.
 
-**Tests.** `TestSaturatedTallyGetsNoRepeatedHandshakes`, `TestEarlierSlowProbesDoNotDelayTheReplacementOfAConnection`, `TestServerAcceptsNoConnectionThatItHasNoCPUTimeFor` and `TestTallyThatAnnouncesItsDelayGetsNoFurtherHandshakes`. The former expected failure demanded no dial at all, which contradicts `TestReportFailsOver`.
+**Tests.** `TestSaturatedTallyGetsNoRepeatedHandshakes`, `TestEarlierSlowProbesDoNotDelayTheReplacementOfAConnection`, `TestServerAcceptsNoConnectionThatItHasNoCPUTimeFor` and `TestTallyThatAnnouncesItsDelayGetsNoFurtherHandshakes`.
+The first allows a dial of each node and two closed connections. Its strict forms are expected to fail: `TestSaturatedTallyGetsNoFurtherHandshakes`, which contradicts `TestReportFailsOver` unless the node announces its delay, and `TestSaturatedTallyLosesAtMostOneConnectionPerRelay`.

@@ -1,0 +1,91 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
+)
+
+func TestRestartedTallySendsNoDescriptorThatAKeeperHolds(t *testing.T) {
+	sentCount := 0
+	_, err := runFirstRound(t, []int{1, 1, 1}, func(s *simulator) {
+		s.runAt(2*time.Second, func() {
+			s.collectors[0].nodes[0].stop(time.Second, true)
+			s.callHooks = append(s.callHooks, func(c *call, response protocol.Message) (isDone bool) {
+				if request, isAdvance := c.request.(*protocol.AdvanceRequest); isAdvance && response == nil && request.Evidence.Descriptor != nil {
+					sentCount++
+				}
+				return s.now > 4*time.Second
+			})
+		})
+	})
+	assert.RequireNoError(t, err)
+	if sentCount > 0 {
+		t.Errorf("the tally has sent %d descriptors after its restart, expected 0", sentCount)
+	}
+}
+
+// runBesideSlowKeepers limits the links of two keepers to rate until the first result. A sum has 64 KiB.
+func runBesideSlowKeepers(t *testing.T, tallyNodeCount int, roundDuration time.Duration, rate float64, plan func(*simulator)) *simulator {
+	size := newSmallLayout(tallyNodeCount, 1, 1)
+	size.sketchBitCount = 8 * 64 << 10
+	size.schedule.RoundDuration = roundDuration
+	size.schedule.PublishTimeout = 3 * roundDuration
+	return runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "slow keepers", layout: size, plan: func(s *simulator) {
+		for _, c := range s.collectors[1:] {
+			s.limitRate(c.nodes[0], rate)
+		}
+		s.liftLimitsAfterResult()
+		plan(s)
+	}}})
+}
+
+// The first closing is in transfer from before the description of the fourth round until after its start.
+func TestSlowClosingWithholdsNoDescriptorUntilItsStart(t *testing.T) {
+	s := runBesideSlowKeepers(t, 1, 20*time.Second, 7000, func(s *simulator) { s.setHorizon(4) })
+	if publishedAt := s.observations.rounds[0].publishedAt; s.violation != "" || publishedAt < 3*s.schedule.RoundDuration {
+		t.Errorf("the first result is published at %s, expected after the fourth start; violation: %q", publishedAt, s.violation)
+	}
+}
+
+// The first vote takes so long that the other nodes take over.
+func TestNodesThatHaveTakenOverYieldOnASlowKeepersLink(t *testing.T) {
+	proposalSenders, resultSenders := map[string]bool{}, map[string]bool{}
+	s := runBesideSlowKeepers(t, 3, 2*time.Minute, 5000, func(s *simulator) {
+		s.setHorizon(1)
+		s.links.onAdvance = func(t *transfer, _ float64) {
+			request, isAdvance := t.request.(*protocol.AdvanceRequest)
+			if !isAdvance || !t.isRequest || t.size < 64<<10 {
+				return
+			}
+			if request.Inventory.HasResult() {
+				resultSenders[t.sender.name] = true
+			} else {
+				proposalSenders[t.sender.name] = true
+			}
+		}
+	})
+	if s.violation != "" || len(proposalSenders) < 2 || len(resultSenders) != 1 {
+		t.Errorf("%v have sent a proposal and %v a result, expected several nodes and one; violation: %q", proposalSenders, resultSenders, s.violation)
+	}
+}
+
+// A single node publishes the round 18 s before its expiry. With three, two take over during the first vote, and near the expiry none yields.
+func TestReplicatedTallyClosesBeforeTheExpiryOnSlowKeepersLinks(t *testing.T) {
+	checkClosing := func(tallyNodeCount int) error {
+		round := runBesideSlowKeepers(t, tallyNodeCount, 20*time.Second, 7000, func(s *simulator) { s.setHorizon(1) }).observations.rounds[0]
+		if round.result == nil {
+			t.Fatalf("with %d nodes %s has no result", tallyNodeCount, round)
+		}
+		if delay := round.publishedAt - convertTick(round.Times.Expiry); delay > 0 {
+			return fmt.Errorf("with %d nodes the result follows the expiry by %s", tallyNodeCount, delay)
+		}
+		return nil
+	}
+	assert.RequireNoError(t, checkClosing(1))
+	knownissue.ExpectFailure(t, "slow-links-delay-results", checkClosing(3), "follows the expiry")
+}
