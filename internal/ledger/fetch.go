@@ -84,6 +84,11 @@ func (l *Ledger) IsFetchingNewRound(id protocol.RoundID) bool {
 	return l.findEntry(id) == nil && slices.ContainsFunc(l.peers, func(p *peer) bool { return p.isFetching(id) && p.isResponsive() })
 }
 
+// isFetchingResult reports whether a peer that answers its polls has announced the result of round id, and evidence that the ledger lacks.
+func (l *Ledger) isFetchingResult(id protocol.RoundID) bool {
+	return slices.ContainsFunc(l.peers, func(p *peer) bool { return p.sync.LastError == nil && p.isPending(id) && p.inventories[id].HasResult() })
+}
+
 func (l *Ledger) lacksEvidence(remote protocol.Inventory) bool {
 	if entry := l.findEntry(remote.Times.ID); entry != nil {
 		return entry.Inventory.Lacks(remote, entry.Scope)

@@ -155,6 +155,33 @@ func TestHistoryLeavesOneFetchSlotPerPeerAndMostOfTheLinkWhileALaterRoundCloses(
 	}
 }
 
+func TestReasonDoesNotDenyAResultThatIsBeingFetched(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	published := peers.BuildPublication(t, roundID, protocoltest.Outcome{})
+	source := openCollector(peers, nodetest.NewStore())
+	assert.RequireNoError(t, source.Merge(&protocol.Evidence{Round: roundID, Result: published.Encoded, Receipts: published.Summary.Receipts}))
+	env, runtime := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), peers.BuildSettings(), published.Round.Times.GetExpiryTime())
+	env.Runtime = &stalledFetchRuntime{runtime, map[string]int{}}
+	c := &collector{ledger.Open(env), runtime}
+	assert.RequireNoError(t, c.Merge(&protocol.Evidence{
+		Round: roundID, Descriptor: &published.Round.Signed, Roster: published.Result.Roster, Proposal: published.Result.Proposal, Votes: published.Result.Votes,
+	}))
+	for _, arePeersUp := range []bool{true, false} {
+		runtime.SetTime(runtime.Now().Add(time.Minute))
+		source.runtime.SetTime(runtime.Now())
+		runtime.RunUntilIdle(c, func(_ network.Collector, request protocol.Message) protocol.Message {
+			if !arePeersUp {
+				return nil
+			}
+			return source.HandleSync(request.(*protocol.SyncRequest))
+		})
+		rounds, _ := c.ListRounds()
+		if info := rounds[0]; info.State != ledger.Unconfirmed || strings.Contains(info.Reason, "no result from tally") == arePeersUp {
+			t.Errorf("with arePeersUp %t the round is %s with the reason %q", arePeersUp, info.State, info.Reason)
+		}
+	}
+}
+
 // hookedStore calls beforeWrite with the name of each file that is about to be written.
 type hookedStore struct {
 	*nodetest.Store

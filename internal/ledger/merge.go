@@ -107,7 +107,7 @@ func (l *Ledger) updateLockedEntry(id protocol.RoundID, described *protocol.Roun
 	}
 	if entry.IsClosed() && !current.IsClosed() {
 		l.hasNewOutcome = true
-		info := buildRoundInfo(entry, l.env.Now())
+		info := l.buildRoundInfo(entry, l.env.Now())
 		l.env.Logger.Info("round closed", "round", id, "state", info.State, "reason", info.Reason)
 	}
 	if len(entry.LateDisputes) > len(current.LateDisputes) {

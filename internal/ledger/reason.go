@@ -83,8 +83,9 @@ func listBlockedFacts(entry *Entry) (facts []string) {
 	return facts
 }
 
-// formatReason lists the signed facts about a round that has no published result. It infers nothing.
-func formatReason(entry *Entry) string {
+// formatReason lists the signed facts about a round that has no published result. It infers nothing. While the result or its
+// receipts are being fetched, it does not call them missing.
+func formatReason(entry *Entry, isFetchingResult bool) string {
 	facts := []string{"expired"}
 	keyLost := selectAbortsByCause(entry, protocol.AbortKeyLost)
 	stateLost := selectAbortsByCause(entry, protocol.AbortStateLost)
@@ -110,6 +111,7 @@ func formatReason(entry *Entry) string {
 	addSigners("abort followed by %s", selectAbortsByCause(entry, protocol.AbortFollowed))
 	addSigners("proposal signed by %s", entry.Inventory.Votes)
 	switch {
+	case isFetchingResult:
 	case entry.Inventory.HasResult():
 		addSigners("no receipt from %s", entry.GetAllKeepers()&^entry.Inventory.Receipts)
 	case entry.IsCertified():
