@@ -15,6 +15,9 @@ const logMode = 0o640
 
 var errForeignChange = errors.New("another program has truncated the log or written to it; rotate it with create, not copytruncate")
 
+// writeLog is a variable for tests.
+var writeLog = (*os.File).Write
+
 // logWriter appends a producer's stream to Options.LogPath. Its fields other than mustReopen belong to one goroutine.
 type logWriter struct {
 	producer *producer
@@ -89,7 +92,7 @@ func (w *logWriter) appendToFile(data []byte) error {
 		byteCount, _ := w.file.WriteString("\n")
 		size += int64(byteCount)
 	}
-	byteCount, err := w.file.Write(data)
+	byteCount, err := writeLog(w.file, data)
 	w.expectedSize = size + int64(byteCount)
 	return errors.Join(sizeErr, err)
 }

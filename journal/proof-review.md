@@ -12,7 +12,7 @@ A limit is proven by two executions that no party can tell apart. In one of them
 | [Wrong socket path](bugs/run-with-wrong-socket-path.md) | Holds | A source could name its relay's key, but can be given a wrong key too. Every healthy relay has clean restarts. |
 | [Events that a daemon holds back](bugs/buffered-daemon-is-miscounted.md) | Holds | Only the daemon's own heartbeats separate it from an idle one. |
 | [Moved event](bugs/forwarder-stall-moves-events.md) | Holds for some positive bound | 0.5 s is a choice. |
-| [A subprocess that no scan has seen](bugs/orphan-failure-costs-wrong-round.md) | Holds for a supervisor that does not trace | A tracer can tell both apart, at the cost of set-user-ID programs. 0.2 s is a choice. |
+| [A subprocess that no scan has seen](bugs/orphan-failure-costs-wrong-round.md) | No limit | A tracer can tell both apart, at the cost of set-user-ID programs. It is a known issue. |
 | [Revert to a memory snapshot](bugs/memory-snapshot-with-advancing-clocks.md) | Holds for some positive bound | 6 s is a choice. |
 | [Revert between the readings around a restart](bugs/revert-before-a-reboot.md#the-limits) | Holds | Its extent is a choice, as its file says. A relay that counted nothing before its first reading would lack the same traffic. |
 | [Revert before a restart of the tally](bugs/revert-before-a-reboot.md#the-limits) | Holds only if all collectors restart and every relay is reverted | Otherwise a collector that has kept running, or the other relays' gains, tell the two executions apart. No message carries those, so the usual case is a limit of today's messages and not a proven one. |
@@ -35,7 +35,7 @@ A limit is proven by two executions that no party can tell apart. In one of them
 | [Damage to a followed log](bugs/broken-stream-shows-load.md) | Holds | None |
 | [A batch with an interval's event](bugs/interval-event-shows-in-exclusion.md) | Holds | Refusing that batch gives a total without it, or the same exclusion. |
 | [Overflow of a source's buffer](bugs/overflow-exclusion-shows-load.md) | Holds for a source that neither masks its own counts nor blocks its daemon | The first would put a relay into every producer, and the second would stop the network's traffic. |
-| [Counters of processes](bugs/process-counters-show-volume.md) | Holds for the daemon's and the machine's totals | kalcount's own CPU time could be padded. That is a cost and no proof, and after a daemon's restart it is less noisy than the machine's totals. |
+| [Counters of processes](bugs/process-counters-show-volume.md) | Holds for the daemon's and the machine's totals | kalcount's own CPU time could be padded. That is a cost and no proof, so it is a known issue. |
 | [What a daemon passes to the Go client](bugs/go-client-keeps-addresses.md) | Holds | None: the copy precedes the call. |
 | [Two images of a relay](bugs/memory-images-reveal-counts.md) | No limit | Homomorphic encryption of the counters would end it. |
 | [A node that misses the vote](bugs/cut-off-node-keeps-key-in-memory.md) | Holds only for designs in which one node has the whole key | That it gives an attacker nothing holds for one who controls the tally. One who has only copied the tally's memory cannot withhold the proposal. |
@@ -46,7 +46,7 @@ A limit is proven by two executions that no party can tell apart. In one of them
 |---|---|---|
 | [Pause across a boundary](bugs/pause-excludes-follower.md) | Holds | A witness process can be stalled with `send`. Including only an empty backlog would show the load. |
 | [A line that a tear can produce](bugs/log-line-excludes-busy-relay.md) | Holds for a terminal | A pipe avoids it, but lets a daemon's buffering give wrong totals. |
-| [A late write that `shred` overwrites](bugs/shred-overwrites-late-write.md) | Holds for the follower and the relay | A producer that repeats the frame avoids it, so for the project's producers it is a choice. |
+| [A late write that `shred` overwrites](bugs/shred-overwrites-late-write.md) | Holds for the follower and the relay | A producer that repeats the frame avoids it, so for the project's producers it is a known issue. |
 | [Power loss in the enroll window](bugs/crash-in-enroll-window.md) | Holds | A clone can keep every identifier of the machine. A flag would not make the total exact. |
 | [Second failure after a late return](bugs/second-failure-after-late-return.md) | Holds for some positive wait | The wait's length is a choice, as its file says. |
 | [Too few consents](bugs/vanished-relays-cost-round.md) | Holds | None |

@@ -1,4 +1,4 @@
-# The failure of a background process is charged to the wrong round, or to the wrong command
+# Partly open: the failure of a background process is charged to the wrong round, or to the wrong command
 
 **Found by** two independent models, testing the sources and reproducing users' reports.
 
@@ -13,8 +13,11 @@ the last heartbeat. A dead process no longer shows its descriptors, so the super
 **Remainder**, found by an independent model. The supervisor looked only at its own children, and only once. So a helper without the output was taken for a writer if it died before its adoption, or redirected its output later.
 It now scans every descendant, until it has seen that one without the output. A former writer needs two such scans, because a program that fails can close its output just before it exits.
 
-**Limit.** A process that no scan has seen running, as one that lives for under 0.2 s or hides its descriptors, is taken for a writer. `producer &` and `hook >/dev/null &` that each fail at once leave the same exit status and no descriptors,
-and in the first the total would lack the producer's events. Only tracing the command would tell them apart, which disables its set-user-ID programs and its debuggers. Faster scans only move the bound. A command that waits for its subprocess avoids it.
+**Open.** A process that no scan has seen running, as one that lives for under 0.2 s or hides its descriptors, is taken for a writer. Its failure then costs the round or fails the job, and changes no total.
+`producer &` and `hook >/dev/null &` that each fail at once leave the same exit status and no descriptors, but a tracer can tell them apart, so this is no proven limit. Faster scans only move the bound. A command that waits for its subprocess avoids it.
+
+**Failed attempt.** The supervisor traced every descendant, and looked at its descriptors at its exit ([patch](../experiments/traced-subprocesses.patch)). That spared the hook. But a job with `cat missing &` then committed, because `cat` closes its output before it fails, which is a wrong total.
+It would take a stop at each `close` too. `strace` also failed within the command, whose processes can have only one tracer.
 
 **Regression**, found by an independent model. The scan first read the list of children of every descendant's threads. That took a whole core for a daemon with 3,000 threads, and at 8,000 it delayed the heartbeats until the relay was excluded.
 It now lists `/proc`, and reads each process's parent once (`TestScanOpensNoFilePerThread`).
@@ -23,4 +26,4 @@ That version took a helper for no descendant for good if its parent exited betwe
 
 **Cost.** A listing of `/proc` five times a second.
 
-**Tests.** `TestCrashOfADaemonsWriterBreaksTheChainAtOnceAndNotAtTheExit`, `TestFailureOfAProcessWithoutTheOutputCostsNothing`, `TestSubprocessIsJudgedByItsLastDescriptors`, `TestSubprocessThatFailsAtOnceOrWithTheOutputFailsAJob`.
+**Tests.** `TestCrashOfADaemonsWriterBreaksTheChainAtOnceAndNotAtTheExit`, `TestFailureOfAProcessWithoutTheOutputCostsNothing`, `TestSubprocessIsJudgedByItsLastDescriptors`, `TestSubprocessThatFailsAtOnceOrWithTheOutputFailsAJob`. `TestHelperThatFailsBetweenTwoScansWithoutTheOutputCostsNothing` is expected to fail.

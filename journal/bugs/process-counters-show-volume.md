@@ -1,4 +1,4 @@
-# A process's counters showed the volume of events since its start
+# Partly open: a process's counters show the volume of events since its start
 
 **Found by** an independent model, testing the clients.
 
@@ -20,12 +20,15 @@ A sandbox that forbids the last two gets `read`, and so the old totals.
 
 ## The limit
 
-An image of the machine still has totals that grow with the events: the daemon's own `wchar`, `syscw` and CPU time, the CPU time and context switches of `send` and the relay, and the machine's sums of those and of its network traffic.
+An image of the machine still has totals that grow with the events: the daemon's own `wchar`, `syscw` and CPU time, and the machine's sums of those and of its network traffic.
 They cover the time since the process's start or the boot, so they give one round's volume only in the first round, and no single bin.
 
 Take two executions that differ only in the number of events. The daemon has carried the traffic and written the events before any code of kalcount runs, and the kernel has counted that where no other process can reset it.
 So the two images differ whatever kalcount does, unless it ends the daemon and reboots the machine after each round, which would hit every healthy relay.
 
-kalcount's own CPU time could be made equal in both only by spending at all times what the highest rate needs, which is a whole core of every relay. The daemon's and the machine's totals would remain, and they show the same volume.
+## Open
 
-**Tests.** `TestTotalsOfSendDoNotShowTheSizeOfItsInput`, for six forms of input, and `TestKernelKeepsNoTotalOfAConnectionsInput`.
+That proof does not cover the CPU time and the context switches of `send` and of the relay, which outlast a restart of the daemon. They could be made equal in both executions by spending at all times what the highest rate needs.
+We have not built that. It takes a whole core of every relay, and would not hide the ratio of user to system time, or the machine's totals, which show the same volume.
+
+**Tests.** `TestTotalsOfSendDoNotShowTheSizeOfItsInput`, for six forms of input, and `TestKernelKeepsNoTotalOfAConnectionsInput`. `TestCPUTimeOfSendDoesNotShowTheNumberOfEvents` is expected to fail.

@@ -1,4 +1,4 @@
-# `shred` without `delaycompress` destroyed a daemon's late write
+# Partly open: `shred` without `delaycompress` destroys a daemon's late write
 
 **Found by** an independent model, testing the fixes of `send`.
 
@@ -15,11 +15,14 @@ A path without a file changes nothing, because logrotate would move a file aside
 **What remains** is a write that still reaches the old file after gzip has read it: from a producer without this rule, or one that is paused between its check and its write. The relay is then excluded.
 For the follower and the relay that is a limit: the bytes are destroyed, and they cannot tell whether those had an event, which the total would lack.
 
-**Not chosen.** A producer could keep each frame, check the path again after each write, and repeat the frame in the new file. That would cover the pause too.
-It needs a buffer without a bound in the C example, and a second way of resending in each producer, for a pause of milliseconds between two system calls during a rotation.
+**Open.** For the project's own producers it is no limit, because they could check the path again after each write, and repeat the frame in the new file.
+
+**Attempt.** We built that for the Go client, in 33 lines ([patch](../experiments/repeat-frame-after-rotation.patch)). It passes the test below and the client's others, and was not run with a real follower. We did not merge it.
+It changes which raw events every log's writer holds, and still takes a shredding between its check of the path and that of the size for damage. The C example would need a buffer without a bound, or only idle relays would survive.
+The gain is one relay's round after a pause between two system calls during such a rotation, which `delaycompress` avoids. No total is wrong either way.
 
 **Regression**, found by reading. The Go client first used `os.Stat`, whose results left the size of each past frame in the heap. It now keeps them on its stack, which it erases.
 
 **Cost.** Two `stat` calls per write, and the round in that remaining case.
 
-**Tests.** `TestGoClientLeavesAShreddedLogBeforeReopenLog`, `TestExampleInCLeavesAShreddedLogBeforeItsSignal`, `TestShreddingBeforeReopenLogIsNoLoss`. The case "write between the compression and the shredding" in `internal/logfile` requires the exclusion.
+**Tests.** `TestGoClientLeavesAShreddedLogBeforeReopenLog`, `TestExampleInCLeavesAShreddedLogBeforeItsSignal`, `TestShreddingBeforeReopenLogIsNoLoss`. The case "write between the compression and the shredding" in `internal/logfile` requires the exclusion. `TestWriteAfterTheCompressionOfTheLogIsRepeated` is expected to fail.

@@ -1,6 +1,7 @@
 package send_test
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
 	"github.com/kalvane/kalcount/tests/harness"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 const crashingWriter = "(sleep 0.3; " + echoFirstEvent + "exec sh -c 'kill -KILL $$') &"
@@ -186,4 +188,17 @@ func TestPipeOfAHelperMayLeadToTheOutputUnlessItIsStandardError(t *testing.T) {
 		send.command.Stderr = struct{ io.Writer }{send.command.Stderr}
 		send.startProcess().expectExit(expectedStatus)
 	}
+}
+
+// The supervisor is paused for the helper's whole life, as it is between two scans for that of a brief one.
+func TestHelperThatFailsBetweenTwoScansWithoutTheOutputCostsNothing(t *testing.T) {
+	t.Parallel()
+	const job = `exec >/dev/null; kill -STOP $PPID; (sh -c 'echo $$ >id; until [ -e adopted ]; do sleep 0.01; done; exit 1' &); ` +
+		`: >adopted; until [ -s id ] && grep -q ') Z' /proc/$(cat id)/stat; do sleep 0.05; done; kill -CONT $PPID`
+	send := startSend(t, startRelay(t), "--", "sh", "-c", job)
+	var violation error
+	if err := send.command.Wait(); err != nil {
+		violation = fmt.Errorf("the job has ended with %w: %s", err, send.readOutput())
+	}
+	knownissue.ExpectFailure(t, "orphan-failure-costs-wrong-round", violation, "has not waited for")
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream/runfile"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // sumTransferredBytes returns the bytes that Linux has counted for the reads and writes of a process.
@@ -84,4 +85,27 @@ func TestEveryFormOfABatchChangesTheTimeOfTheRunDirectory(t *testing.T) {
 			}
 		}
 	}
+}
+
+// readCPUTicks returns the sum of utime and stime, which follow the command's name in the process's stat file.
+func (p *process) readCPUTicks() int {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.command.Process.Pid))
+	assert.RequireNoError(p.T, err)
+	var userTicks, systemTicks int
+	_, err = fmt.Sscan(strings.Join(strings.Fields(string(text))[13:15], " "), &userTicks, &systemTicks)
+	assert.RequireNoError(p.T, err)
+	return userTicks + systemTicks
+}
+
+func TestCPUTimeOfSendDoesNotShowTheNumberOfEvents(t *testing.T) {
+	t.Parallel()
+	const eventCount = 1_000_000
+	idle := startSend(t, streamtest.NewRelay(t), "--continuous", "--", "cat")
+	busy := startSend(t, streamtest.NewRelay(t), "--continuous", "--", "cat")
+	busy.writeInput(strings.Repeat(`{"type":"exit_stream","port":443,"bytes_read":1234,"bytes_written":567}`+"\n", eventCount))
+	var violation error
+	if idleTicks, busyTicks := idle.readCPUTicks(), busy.readCPUTicks(); busyTicks > idleTicks {
+		violation = fmt.Errorf("send has used %d ticks for its events, and %d without any", busyTicks, idleTicks)
+	}
+	knownissue.ExpectFailure(t, "process-counters-show-volume", violation, "ticks for its events")
 }
