@@ -105,7 +105,7 @@ func (r *Relay) restore() {
 		}
 	}
 	r.tracker.Start(coverage.Instant{Boot: r.env.RawClock.BootID, Uptime: r.readMachineUptime()}, r.env.Now().UnixMilli())
-	r.clock.start = r.tracker.Timeline.GetNow()
+	r.clock.start, r.clock.startWallLead = r.tracker.Timeline.GetNow(), r.computeWallLead()
 	r.inheritSpan(schedule.Unfenced)
 	r.history.Revocations = map[string]revocation{}
 	r.expectDescriptors()

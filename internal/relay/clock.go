@@ -23,8 +23,9 @@ var restoredProcessProblem = coverage.NewProblem("stop the relay before a snapsh
 
 // clockState is what the relay has observed of its own clocks in this run. Its times are values of GetUptime.
 type clockState struct {
-	// start is when this run began.
-	start coverage.Instant
+	// start is when this run began, and startWallLead the wall clock minus the machine's uptime then, in milliseconds.
+	start         coverage.Instant
+	startWallLead int64
 	// interruptedAt is the end of the relay's latest downtime or pause.
 	observedAt, interruptedAt time.Duration
 	// restoreCount is the result of Options.CountRestores, which is due again at restoreCheckAt.

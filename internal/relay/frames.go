@@ -98,7 +98,7 @@ func (s *Session) closeFrame(h coverage.Heartbeat, eventTypes []string) {
 	}
 	isFirst := h.Run != s.position.Latest.Run
 	isAdded := r.tracker.AcceptHeartbeat(&s.position, h)
-	r.extendUnfencedSpan(h.Instant, computeReceiptDelay(h))
+	r.extendUnfencedSpan(h.Instant, h.Date, computeReceiptDelay(h))
 	round := s.stage.round
 	if isAdded && round != nil {
 		s.stage.addToRound()

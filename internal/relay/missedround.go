@@ -55,15 +55,29 @@ func (r *Relay) owesNotice(missed *missedRound) bool {
 
 // mayHaveEventsOf reports whether this run has had a source in the round, or frames from before its end.
 func (r *Relay) mayHaveEventsOf(missed *missedRound) bool {
-	start, oldest := r.clock.start, r.oldestHeartbeat
+	oldest := r.oldestHeartbeat
 	delay := computeReceiptDelay(oldest)
+	hasStartedBefore := r.precedesEnd(r.clock.start.Uptime, r.clock.startWallLead, missed)
 	switch {
 	case oldest.Run == "":
-		return r.isBatchOnly() && start.Uptime < missed.endUptime
-	case oldest.Instant.Boot != start.Boot:
-		return start.Uptime < missed.endUptime || oldest.Date+delay < missed.end
+		return r.isBatchOnly() && hasStartedBefore
+	case oldest.Instant.Boot != r.clock.start.Boot:
+		return hasStartedBefore || oldest.Date+delay < missed.end
 	}
-	return min(start.Uptime, oldest.Instant.Uptime+delay) < missed.endUptime
+	return hasStartedBefore || r.precedesEnd(oldest.Instant.Uptime+delay, oldest.Date-oldest.Instant.Uptime, missed)
+}
+
+// precedesEnd takes an uptime of this boot, at which the wall clock minus the uptime was wallLead. What the wall clock has gained
+// since may be a suspension, which the uptime lacks.
+func (r *Relay) precedesEnd(uptime, wallLead int64, missed *missedRound) bool {
+	if gain := r.computeWallLead() - wallLead; gain > maxReceiptDelay {
+		uptime -= gain
+	}
+	return uptime < missed.endUptime
+}
+
+func (r *Relay) computeWallLead() int64 {
+	return r.tracker.Timeline.WallTime - r.tracker.Timeline.GetNow().Uptime
 }
 
 // submitMissedRounds tries the nodes in turn, because only the descriptor would name those of the relay's shard.

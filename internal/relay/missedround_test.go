@@ -1,13 +1,11 @@
 package relay_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // The relay has no descriptor of the first round, and reaches the tally 2 s after its end.
@@ -20,6 +18,11 @@ func TestRunThatHasMissedARoundFencesItsReport(t *testing.T) {
 		"with a daemon":    {oneSource, func(f *fixture) { f.startDaemon() }, true},
 		"without sources":  {batchOnly, func(*fixture) {}, true},
 		"without a daemon": {oneSource, func(*fixture) {}, false},
+		"suspended for longer than it has run": {oneSource, func(f *fixture) {
+			f.stopRelayBetween(-9, 50)
+			f.startDaemon()
+			f.suspendMachine(51, 70)
+		}, true},
 		"started after the end, with the frames of the round": {oneSource, func(f *fixture) {
 			f.stopRelayBetween(-9, 61, func() { f.startDaemon() })
 		}, true},
@@ -41,7 +44,7 @@ func TestRunThatHasMissedARoundFencesItsReport(t *testing.T) {
 			f.tally.news.Rounds = []protocol.RoundStatus{{Round: roundID, End: startSecond + 60}}
 			f.tally.announce(f.rounds[1].Signed)
 			f.isCutOff = false
-			f.advanceTo(69)
+			f.advanceTo(79)
 			noticeCount := countRequests[protocol.ConflictNotice](f.tally.nodes...)
 			if f.tally.conflicts[roundID] != test.isNoticeExpected || noticeCount > 1 {
 				t.Errorf("the tally has had %d notices, expected one: %t", noticeCount, test.isNoticeExpected)
@@ -63,23 +66,6 @@ func TestRunSendsNoNoticeForARoundThatItHasReported(t *testing.T) {
 	if f.tally.conflicts[roundID] {
 		t.Error("the relay has disputed its own report")
 	}
-}
-
-// No other run has enrolled. The tally lists each relay with a notice as a conflict.
-func TestRelayThatIsOnlyCutOffForARound(t *testing.T) {
-	f := newFixture(t, oneSource)
-	f.isCutOff = true
-	f.startDaemon()
-	f.advanceTo(62)
-	f.tally.news.Rounds = []protocol.RoundStatus{{Round: roundID, End: startSecond + 60}}
-	f.tally.announce(f.rounds[1].Signed)
-	f.isCutOff = false
-	f.advanceTo(69)
-	var violation error
-	if f.tally.conflicts[roundID] && len(f.tally.chains[roundID]) == 0 {
-		violation = errors.New("the tally has a conflict without an enrollment")
-	}
-	knownissue.ExpectFailure(t, "cut-off-relay-is-named-conflict", violation, "a conflict without an enrollment")
 }
 
 // The copy is cut off until second 62, and the run that has received its frames has ended by then.
@@ -124,6 +110,12 @@ func TestRestartedCopyFencesTheReportOfAMissedRound(t *testing.T) {
 			d.stop()
 			restartCleanly(f)
 		}, true},
+		"suspension before the restart": {oneSource, func(f *fixture) {
+			f.stopRelayBetween(-9, 50)
+			f.startDaemon()
+			f.suspendMachine(51, 70)
+			restartCleanly(f)
+		}, true},
 		"no daemon": {oneSource, restartCleanly, false},
 		"daemon that has stopped before the round": {oneSource, func(f *fixture) {
 			d := f.startDaemon()
@@ -145,7 +137,7 @@ func TestRestartedCopyFencesTheReportOfAMissedRound(t *testing.T) {
 			f.tally.news.Rounds = []protocol.RoundStatus{{Round: roundID, End: startSecond + 60}}
 			f.tally.announce(f.rounds[1].Signed)
 			f.isCutOff = false
-			f.advanceTo(69)
+			f.advanceTo(79)
 			if f.tally.conflicts[roundID] != test.isNoticeExpected {
 				t.Errorf("the tally has a notice: %t, expected %t", f.tally.conflicts[roundID], test.isNoticeExpected)
 			}

@@ -57,24 +57,6 @@ func TestRevertBeforeTheFirstReadingOfABootPassesForDowntime(t *testing.T) {
 	}
 }
 
-// The collectors restart with clocks that are 10 s ahead, or the machine's clocks have lost 10 s.
-func TestRevertBeforeARestartOfTheTallyPassesForItsClockError(t *testing.T) {
-	for _, isReverted := range []bool{false, true} {
-		f := newFixture(t, oneSource).setAllowance(25 * time.Second)
-		f.startDaemon()
-		f.advanceTo(5)
-		f.announceRounds()
-		f.advanceTo(20)
-		if isReverted {
-			f.freezeMachine(20, 30)
-		} else {
-			f.tally.timeOffset = 10 * time.Second
-		}
-		f.restartTally()
-		f.requireCounts(50)
-	}
-}
-
 // A second writer of the log appends its events of one second, and no heartbeat.
 func TestForeignWriterCostsTheRoundOnlyIfItHasAnEvent(t *testing.T) {
 	for foreignEvents, expected := range map[string]int64{"": 60, streamEvent: noReport} {

@@ -1,10 +1,12 @@
 package relay_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // suspendMachine stops the uptime between two seconds, and then sets the wall clock.
@@ -203,4 +205,20 @@ func TestSlowStopKeepsTheRoundOfARelayWithoutSources(t *testing.T) {
 	})
 	f.restartCleanly()
 	f.requireCounts(3)
+}
+
+// The lost execution has had 10 events.
+func TestRevertBeforeARestartOfTheTallyWithAClockThatStaysBehind(t *testing.T) {
+	f := newFixture(t, oneSource).setAllowance(25 * time.Second)
+	f.startDaemon()
+	f.advanceTo(5)
+	f.announceRounds()
+	f.freezeMachine(20, 30)
+	f.restartTally()
+	f.advanceTo(69)
+	var violation error
+	if report := f.readReport(0); report.IsAllocated() && report.GetCounters()[0] != 60 {
+		violation = fmt.Errorf("the report has %d of 60 events", report.GetCounters()[0])
+	}
+	knownissue.ExpectFailure(t, "revert-before-a-tally-restart", violation, "has 50 of 60 events")
 }

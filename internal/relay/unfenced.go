@@ -17,6 +17,8 @@ const minSpanLead, maxSpanLead = 2000, 10 * 60 * 1000
 type unfencedSpan struct {
 	From  coverage.Instant `cbor:"from"`
 	Until coverage.Instant `cbor:"until"`
+	// WallLead is the wall clock minus the uptime at From.
+	WallLead int64 `cbor:"wall_lead"`
 }
 
 // unfencedState has the span of the earlier runs, and the one for the next run. Its times are uptimes of the machine.
@@ -39,14 +41,14 @@ func (r *Relay) inheritSpan(span unfencedSpan) {
 	r.unfenced = unfencedState{inherited: span, stored: span, unheldAt: start.Uptime, statusSentAt: -1}
 }
 
-// overlapsInheritedSpan takes no wall clock for evidence, because a run that was cut off has had no reading.
+// overlapsInheritedSpan compares no date, because a run that was cut off may have had any clock.
 func (r *Relay) overlapsInheritedSpan(missed *missedRound) bool {
 	span := r.unfenced.inherited
 	if span.isEmpty() || span.Until.Uptime < missed.endUptime-(missed.end-missed.id.Time().UnixMilli()) {
 		return false
 	}
 	if span.From.Boot == r.clock.start.Boot {
-		return span.From.Uptime < missed.endUptime
+		return r.precedesEnd(span.From.Uptime, span.WallLead, missed)
 	}
 	return r.tracker.Timeline.ComputeEarliest(span.From, 0) < missed.end
 }
@@ -58,8 +60,8 @@ func (r *Relay) isFenced() bool {
 	return r.unfenced.statusSentAt >= r.unfenced.unheldAt && !slices.ContainsFunc(r.rounds, awaitsCollectors) && !slices.ContainsFunc(r.links, owesNotice)
 }
 
-// extendUnfencedSpan takes a source that has run at instant. An earlier run may have received its frames of the next delay milliseconds.
-func (r *Relay) extendUnfencedSpan(instant coverage.Instant, delay int64) {
+// extendUnfencedSpan takes a source that has run at instant and date. An earlier run may have had its next delay milliseconds.
+func (r *Relay) extendUnfencedSpan(instant coverage.Instant, date, delay int64) {
 	state, now := &r.unfenced, r.tracker.Timeline.GetNow()
 	if len(r.rounds) == 0 || r.clock.now.GetFurthest() >= r.rounds[len(r.rounds)-1].Coverage.End {
 		state.unheldAt = now.Uptime
@@ -74,7 +76,7 @@ func (r *Relay) extendUnfencedSpan(instant coverage.Instant, delay int64) {
 	}
 	from := coverage.Instant{Boot: instant.Boot, Uptime: instant.Uptime + delay}
 	if span.isEmpty() || span.From.Boot == now.Boot && (from.Boot != now.Boot || from.Uptime < span.From.Uptime) {
-		span.From = from
+		span.From, span.WallLead = from, date-instant.Uptime
 	}
 	age := latest
 	if span.From.Boot == now.Boot {
@@ -89,7 +91,7 @@ func (r *Relay) extendUnfencedSpan(instant coverage.Instant, delay int64) {
 // stepUnfencedSpan takes a relay without sources for one that always has a source, so that no write shows a batch.
 func (r *Relay) stepUnfencedSpan() {
 	if r.isBatchOnly() {
-		r.extendUnfencedSpan(r.tracker.Timeline.GetNow(), 0)
+		r.extendUnfencedSpan(r.tracker.Timeline.GetNow(), r.tracker.Timeline.WallTime, 0)
 	}
 	if r.isFenced() {
 		r.storeUnfencedSpan(unfencedSpan{})

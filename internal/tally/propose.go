@@ -342,6 +342,9 @@ func (c *collection) buildProposal(closed *snapshot, flags []relayFlags, blocked
 			inclusion = protocol.Blocked
 		} else if inclusion == protocol.NotEnrolled && flags[index]&flagEnrolled != 0 {
 			inclusion = protocol.NoReport
+		} else if inclusion == protocol.Conflicted && !hasSentEnrollment(flags[index]) {
+			// A relay that has missed the round sends a notice although no other run may exist.
+			inclusion = protocol.NotEnrolled
 		}
 		if inclusion > c.round.GetMaxInclusion() {
 			inclusion = protocol.NoReport

@@ -23,8 +23,7 @@ var relayOutcomes = map[protocol.Inclusion]relayOutcome{
 	protocol.InvalidReport: {"sent an invalid report", "Its report did not match its enrollment or failed its checksum, " +
 		"which points to a faulty disk, memory or program."},
 	protocol.Conflicted: {"had a conflict", "Two runs with its key took part in the round: a copy on another machine, " +
-		"a restored backup or snapshot, or a restart after a crash. Stop any copy. A relay that was cut off for the whole round " +
-		"is listed so too, because it cannot rule out a copy."},
+		"a restored backup or snapshot, or a restart after a crash. Stop any copy."},
 	protocol.Blocked: {"was blocked", "The tally's operator refuses its reports, usually because an audit has named it " +
 		"as the cause of a wrong total."},
 }

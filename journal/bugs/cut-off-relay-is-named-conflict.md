@@ -1,13 +1,15 @@
-# Open: a relay that was only cut off is listed as a conflict
+# A relay that was only cut off was listed as a conflict
 
-**Found by** an independent model, testing [the fix for restored copies](restored-copy-is-never-disputed.md). It is a regression of that fix, which stays because a wrong total is worse.
+**Found by** an independent model, testing [the fix for restored copies](restored-copy-is-never-disputed.md), of which it was a regression.
 
-**Symptom.** A relay is cut off from before a round's description until its grace period. The result names it as `conflict`, and not as `not_enrolled`. The totals are exact.
+**Symptom.** A relay is cut off from before a round's description until its grace period. The result named it as `conflict`, and not as `not_enrolled`. The totals were exact.
 
-**Cause.** It cannot rule out a copy, so it sends a conflict notice, and the tally lists each relay with a notice alike.
+**Cause.** It cannot rule out a copy, so it sends a conflict notice, and the tally listed each relay with a notice alike.
 
-**Failed attempt.** The proposal named a conflict without an enrollment `not_enrolled`. A tally that has lost its disk would so rename true conflicts that it has confirmed.
+**Fix.** The proposal names a relay `not_enrolled` if it has a conflict and no node has had an enrollment of it. Without an enrollment there is no first run to conflict with.
 
-**Next step.** A kind of notice that the tally keeps apart until some run has enrolled.
+**Cost.** A tally that loses the enrollments with its disks names a true conflict `not_enrolled`. This fix was first dropped for that. But such a tally already names a relay so that has enrolled and died, and a partition is far more frequent than that loss. The relay is excluded either way.
 
-**Test.** `TestRelayThatIsOnlyCutOffForARound`, expected to fail.
+**Not chosen.** A second kind of notice would keep both names, and changes the protocol.
+
+**Test.** The simulation's `TestRelayThatIsOnlyCutOffIsNotListedAsAConflict` fails without the fix. `TestCopyIsFencedAlthoughMostKeepersHaveLostFiles` has the other side.

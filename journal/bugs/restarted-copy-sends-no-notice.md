@@ -8,9 +8,11 @@
 
 **Fix.** The relay's schedule file has the span in which a source has run unknown to the collectors (`relay/unfenced.go`). The next run sends a notice for each open round that it does not hold and that overlaps the span. The relay removes the span once it has had a status, each round with a source has its enrollment or conflict, and each notice has its answer.
 
-- The span has two uptimes, which follow from the times of heartbeats. A relay without sources counts as a source itself.
+- The span has two uptimes and the wall clock's lead, which follow from the times of heartbeats. A relay without sources counts as a source itself.
 - Its stored end is ahead of the latest heartbeat, by 2 s at first and by up to 20 minutes later. So it covers a crash without a write per frame.
-- It has no date, because a copy that is cut off may have any clock. A span from an earlier boot lasts until the present run's start.
+- No date is compared, because a copy that is cut off may have any clock. A span from an earlier boot lasts until the present run's start.
+
+**The same mistake elsewhere.** A copy that was suspended from within the round until after its end seemed, by its uptime, to have started after that end. What the wall clock has gained since now counts as elapsed time. So a relay that has lost its stored report, and whose clock is stepped forward in the closing, disputes that report. One more case in each of the first and the last test below fails without this.
 
 **Not chosen.**
 
@@ -21,4 +23,4 @@
 
 **Tests.** Eight cases of `TestRestartedCopyFencesTheReportOfAMissedRound` fail without the fix. Its other cases and `TestRunThatHasLostItsReportSendsNoNotice` have the other side.
 
-One case of `TestRunThatHasMissedARoundFencesItsReport` expected no notice from exactly this crashed copy. Its new run now has an empty disk.
+One case of `TestRunThatHasMissedARoundFencesItsReport` expected no notice from exactly this crashed copy. Its new run now has an empty disk. Another model planted the fault that the case had caught, a notice from every run with a heartbeat: it and `TestRunThatHasLostItsReportSendsNoNotice` fail.

@@ -12,6 +12,6 @@ A run that starts after the end does the same if it gets a heartbeat from over 2
 
 **Not chosen.** Sending the descriptors of ended rounds would load the link in a closing.
 
-**Cost.** A relay that is cut off from before a round's description until after its end is named as `conflict`, not `not_enrolled`, as the finder then showed; the manual and the site now say so. Naming a conflict without an enrollment `not_enrolled` was built, and dropped because a tally that loses its disk would so rename true conflicts. Sending the notice only for an enrolled relay would miss an original that enrolls late. A relay that loses its stored report while the round is open disputes that report if its follower restarts too, and so sends the log again. A copy without the descriptor that first reaches the tally after the result causes no late dispute.
+**Cost.** A relay that was only cut off sends a notice too, and [was named `conflict`](cut-off-relay-is-named-conflict.md). Sending the notice only for an enrolled relay would miss an original that enrolls late. A relay that loses its stored report while the round is open disputes that report if its follower restarts too, and so sends the log again. A copy without the descriptor that first reaches the tally after the result causes no late dispute.
 
 **Tests.** `TestRunThatHasMissedARoundFencesItsReport` fails without the fix. `TestRunSendsNoNoticeForARoundThatItHasReported` has the other side.

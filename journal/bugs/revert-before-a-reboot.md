@@ -20,14 +20,12 @@
 
 **Tests.** Five cases of `TestRevertAroundARestartCostsTheRound`, and `TestRevertBeforeAStopWithoutTheTallyCostsTheRoundOfARelayWithoutSources`, fail without the fix. `TestRestartThatCannotHideARevertKeepsTheRound` and `TestStopAsksASecondNodeForItsLastReading` have the other side.
 
-## The limits
+## The limit
 
-Both are bounded by `max_source_gap`, and in both the lost execution reaches no collector.
+A revert between the readings around a restart passes for downtime, within `max_source_gap`, if the lost execution reaches no collector.
 
-**Between the readings around a restart.** A machine stops cleanly, with a reading, and reboots. In one execution it is off for 10 s, starts its daemon and relay, and has a reading. In the other it starts them at once, is snapshotted before that reading, counts for 10 s while it is cut off, is reverted, and has the reading. Every party ends in the same state. The first is every healthy reboot, and with a suspension in place of the reboot it is the manual's way to take a snapshot. So some time between the last reading before a stop and the first after it is unverified in every design.
+A machine stops cleanly, with a reading, and reboots. In one execution it is off for 10 s, starts its daemon and relay, and has a reading. In the other it starts them at once, is snapshotted before that reading, counts for 10 s while it is cut off, is reverted, and has the reading. Every party ends in the same state. The first is every healthy reboot, and with a suspension in place of the reboot it is the manual's way to take a snapshot. So some time between the last reading before a stop and the first after it is unverified in every design.
 
 Its extent is a choice, which does not change how much can be lost. It includes a daemon that outlasts its relay before a reboot, and the time after a start in which the tally is unreachable. Excluding those would hit each machine without an order of its services, and each relay that starts in an outage of the tally.
 
-**Before a restart of the tally, if the wall clock is not set.** In one execution all collectors restart with clocks that are 10 s ahead. In the other they restart with right clocks, and the machine is reverted by 10 s with both of its clocks. The relay gets the same answers, and the collectors have no other clock. An exclusion would hit every healthy relay in the first, as [it once did](memory-snapshot-with-advancing-clocks.md). A step of the wall clock before the report separates the two. A slew does not, because it is as slow as the uptime's drift. If only one node has restarted, the other collectors' uptimes would separate them too, but no message carries those.
-
-`TestRevertBeforeTheFirstReadingOfABootPassesForDowntime` and `TestRevertBeforeARestartOfTheTallyPassesForItsClockError` assert both.
+`TestRevertBeforeTheFirstReadingOfABootPassesForDowntime` asserts this. A [revert before a restart of the tally](revert-before-a-tally-restart.md) is open if the wall clock is never set.

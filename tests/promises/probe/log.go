@@ -9,7 +9,7 @@ import (
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
-var logStatement = regexp.MustCompile(`(?m)^time=(\S+) .*msg="(report confirmed|this relay will not be counted in a round)" .*?round=(\w+)(?: reason=(.*))?`)
+var logStatement = regexp.MustCompile(`(?m)^time=(\S+) .*msg="(report confirmed|a round's result lacks this relay's report)" .*?round=(\w+)(?: reason=(.*))?`)
 
 // RecordLog records each line of a relay's log that says whether the relay counts in a round.
 func RecordLog(relayName, logFile string, writer *record.Writer) error {

@@ -1,0 +1,18 @@
+# Open: a revert passes for a clock error of a restarted tally
+
+**Found by** a model that checked the limit of [the fix for reverts](memory-snapshot-with-advancing-clocks.md). It is what remains of [a wider bug](revert-before-a-reboot.md).
+
+**Symptom.** In a unit test: a machine is reverted by 10 s with its clocks, the tally's node restarts before its next answer, and no step sets the machine's wall clock before the report. The relay is included with 50 of 60 events. `max_source_gap` bounds the loss.
+
+**Cause.** A restarted node has no uptime to compare. The relay gets the same answers as when all collectors have restarted with clocks that are 10 s ahead.
+
+**Attempts.**
+
+- Comparing the collectors' time alone was built, and excluded every relay after such a restart of the collectors.
+- Keeping the gain until the wall clock is stepped is in place, and ends the loss wherever NTP steps the clock. A slew is as slow as the uptime's drift, so it shows nothing.
+
+**No proof.** The model that checked this limit accepts it only if all collectors restart. If one node does, the other collectors' uptimes tell the executions apart.
+
+**Next step.** The tally states since when the collectors' time has had no step, by the keepers' uptimes. That needs a new field in two messages.
+
+**Test.** `TestRevertBeforeARestartOfTheTallyWithAClockThatStaysBehind`, expected to fail.
