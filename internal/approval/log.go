@@ -251,6 +251,13 @@ func (e Entry) mayReplace(inUse Version) bool {
 	return e.stands() && e.Base >= inUse.Number && e.Digest != inUse.Digest && (!e.IsUnconfirmed || inUse == Version{})
 }
 
+// HasDroppedReplacement reports whether a reset has dropped an approval that could replace inUse, and no command has withdrawn it.
+func (l Log) HasDroppedReplacement(inUse Version) bool {
+	return slices.ContainsFunc(l, func(entry Entry) bool {
+		return entry.isDropped() && !entry.IsWithdrawn && entry.Base >= inUse.Number && entry.Digest != inUse.Digest
+	})
+}
+
 // MarkUnconfirmed returns the log with IsUnconfirmed in each approval before epoch, since Advance can make any of them pending.
 // Those that may replace inUse are dropped.
 func (l Log) MarkUnconfirmed(inUse Version, epoch int64) Log {

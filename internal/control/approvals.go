@@ -80,6 +80,9 @@ func (a Approvals) AddToSettings(settings *node.Settings, kind approval.Kind, fi
 		settings.Bases = map[approval.Kind]approval.Version{}
 	}
 	settings.Bases[kind] = a.InUse
+	if a.Log.HasDroppedReplacement(a.InUse) {
+		settings.DroppedKinds = append(settings.DroppedKinds, kind)
+	}
 	if a.Witness != nil {
 		settings.Witnesses = append(settings.Witnesses, *a.Witness)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
@@ -279,4 +280,42 @@ func TestRestoreOfEveryCollectorRevivesNoRetiredFile(t *testing.T) {
 		}
 	})
 	knownissue.ExpectFailure(t, "restore-of-all-revives-retired-file", violation, "with the retired measurement")
+}
+
+// Each collector backs up just after its approval, and rounds then use that file. The operators confirm either file afterwards.
+func TestRestoreOfEveryCollectorWithAPendingApprovalWaitsForAPerson(t *testing.T) {
+	for _, confirmedIndex := range []int{0, 2} {
+		runProcedure(t, 0, func(o *operator) {
+			o.waitForPublication()
+			var restores []func()
+			for _, c := range o.collectors {
+				o.requireSuccess(o.approveFile(c, o.files[2]))
+				backup, files := c.nodes[0].takeBackup(), c.nodes[0].files
+				// A node that replaces a restored one's sibling has its files, and no state.
+				if confirmedIndex == 0 {
+					backup = diskImage{}
+				}
+				restores = append(restores, func() { o.restoreNodes(backup, files, o.schedule.RoundDuration, c.nodes...) })
+			}
+			o.waitForPublication()
+			o.hasFaults = true
+			for _, restore := range restores {
+				restore()
+			}
+			restoredAt, tally := o.now, o.collectors[0].nodes[0]
+			o.Sleep(4 * o.schedule.RoundDuration)
+			if latest := convertTick(tally.process.ledger.GetProgress().Descriptor); latest > restoredAt {
+				t.Errorf("the round at %s is described, expected none after the restore at %s", latest, restoredAt)
+			}
+			assert.ExpectText(t, fmt.Sprint(o.idPollers[tally.process].ListProblems()), "may have retired the file")
+			o.approveEverywhere(o.files[confirmedIndex])
+			approvedAt := o.now
+			if o.Sleep(5 * o.schedule.RoundDuration); convertTick(o.latestPublished) < approvedAt || tally.process.ledger.GetUsage(approval.Measurement).Digest != o.files[confirmedIndex].digest {
+				t.Errorf("no round is published with the confirmed file %d", confirmedIndex)
+			}
+			if problems := o.idPollers[tally.process].ListProblems(); len(problems) > 0 {
+				t.Errorf("the tally reports %v, expected no problem", problems)
+			}
+		})
+	}
 }

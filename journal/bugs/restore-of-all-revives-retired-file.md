@@ -1,4 +1,4 @@
-# Open: a restore of every collector returns to a retired file
+# Open in part: a restore of every collector returns to a retired file
 
 **Found by** an independent model, testing the operator's tools.
 
@@ -6,12 +6,16 @@
 
 **Cause.** Each backup had the earlier file in use, and the reset dropped the pending one. Only a later descriptor shows that a file is retired, and no collector had one.
 
-**Why the collectors cannot fix it.** In a second execution, all disks are lost just after the backups, and one operator has withdrawn the new file. The restored collectors have the same state in both. In the second, the earlier file is the only one that all approve, so refusing it stops every round, for every relay. The same holds for one restored collector whose peers all hide the later descriptors.
+**Fix.** A dropped approval shows that the file in use may be retired. A node then signs that file only if some collector's state directory is older than the time at which the next descriptor was due, and so would have it. Otherwise `status` asks for an approval of either file. The polls had that age already, so the protocol is unchanged.
 
-**Wrong guess.** This was first held to be a proven limit. A model that checked it objected that relays which hold a later descriptor can tell the executions apart.
+**Cost.** After the loss of every collector's disk, no round runs until the operators act, if a backup had a pending approval.
 
-**Rule that would fix it** (not built). A relay refuses a descriptor with a lower version than one that it has held. Collectors would then need a way to learn that version from relays, or every round would be lost.
+**What remains.** No backup has the approval, or the other collectors hide the later descriptors. The restored nodes then have the same state as after a loss that follows their backups at once, and the earlier file is the only one that all approve.
 
-**Workaround.** Back up once rounds use the new file, as the runbook now says. After a restore of every collector, approve the present files again.
+**Wrong guess.** This was first held to be a proven limit. A model that checked it objected that relays which hold a later descriptor can tell the executions apart. But collectors cannot learn a version from a relay without a new message, so a relay that refused lower versions would lose every round.
 
-**Test.** `TestRestoreOfEveryCollectorRevivesNoRetiredFile`, expected to fail.
+**Failed attempt.** [The same wait after every restore of all collectors](../experiments/restore-of-all-waits-for-approval.patch) ends the test's violation. But the released runbook then ends without rounds although nothing has changed, and so does the restore of v0.4.0's backups in `upgrade_network.py`.
+
+**Workaround.** Back up once rounds use the new file, as the runbook says. After a restore of every collector, approve the present files again.
+
+**Tests.** `TestRestoreOfEveryCollectorWithAPendingApprovalWaitsForAPerson`. `TestRestoreOfEveryCollectorRevivesNoRetiredFile` is expected to fail.
