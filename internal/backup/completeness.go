@@ -44,10 +44,21 @@ func fetchPublishedCount(cfg *config.Config) (int, error) {
 		case report.History != nil && !hasProblem(node.CatchingUp):
 			return report.History.RoundCounts[string(ledger.Published)], nil
 		case !time.Now().Before(deadline):
-			return 0, errors.New("the node is catching up with the other collectors, cannot reach them, or does not respond. " +
-				"Back up again once it answers /v1/rounds, or stop it to save only the rounds that it has")
+			return 0, newCatchUpError(report)
 		}
 	}
+}
+
+// newCatchUpError quotes the node, since it can also wait for a former collector that never returns.
+func newCatchUpError(report *status.Report) error {
+	for _, problem := range report.Problems {
+		if report.History != nil && problem.Kind == node.CatchingUp {
+			return fmt.Errorf("the node is catching up: %s %s "+
+				"Keep the file, and back up again once kalcount status no longer reports %s", problem.Description, problem.Action, problem.Kind)
+		}
+	}
+	return errors.New("the node is catching up with the other collectors, cannot reach them, or does not respond. " +
+		"Back up again once it answers /v1/rounds, or stop it to save only the rounds that it has")
 }
 
 // savedRecord describes the part of the public record that an archive holds.

@@ -29,8 +29,9 @@ func TestBackupOfANewCollectorFailsDuringItsCatchUp(t *testing.T) {
 	defer listener.Close()
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			status.Send(connection, &status.Report{History: new(status.History), Health: node.Health{Problems: []node.Problem{{Kind: node.CatchingUp}}}})
+			problem := node.Problem{Kind: node.CatchingUp, Description: "Unknown period.", Action: "Wait."}
+			status.Send(connection, &status.Report{History: new(status.History), Health: node.Health{Problems: []node.Problem{problem}}})
 		}
 	}()
-	assert.ExpectError(t, Create(cfg, t.TempDir()+"/backup.tar.gz"), "catching up")
+	assert.ExpectError(t, Create(cfg, t.TempDir()+"/backup.tar.gz"), "catching up: Unknown period. Wait. Keep the file, and back up again once kalcount status")
 }
