@@ -237,11 +237,3 @@ func setHeaders(writer http.ResponseWriter, target resource) {
 		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": target.fileName}))
 	}
 }
-
-// writeData reports whether the client is still connected.
-func writeData(writer http.ResponseWriter, data []byte) bool {
-	deadline := time.Now().Add(minWriteTime + time.Duration(len(data)/minBytesPerSecond)*time.Second)
-	_ = http.NewResponseController(writer).SetWriteDeadline(deadline) // It fails if writer is not a connection.
-	_, err := writer.Write(data)
-	return err == nil
-}

@@ -42,10 +42,29 @@ func buildWhole(build func() ([]byte, error)) partBuilder {
 	}
 }
 
+// bodyWriter writes the parts of one response.
+type bodyWriter struct {
+	writer http.ResponseWriter
+	// deadline carries over from part to part, because a write also waits for the earlier parts in the sockets' buffers.
+	deadline time.Time
+}
+
+// writeData reports whether the client is still connected.
+func (w *bodyWriter) writeData(data []byte) bool {
+	if minDeadline := time.Now().Add(minWriteTime); w.deadline.Before(minDeadline) {
+		w.deadline = minDeadline
+	}
+	w.deadline = w.deadline.Add(time.Duration(len(data)) * time.Second / minBytesPerSecond)
+	_ = http.NewResponseController(w.writer).SetWriteDeadline(w.deadline) // It fails if writer is not a connection.
+	_, err := w.writer.Write(data)
+	return err == nil
+}
+
 // writeParts writes and releases body, and then each later part. It holds one at a time, and other requests take turns with it.
 func (h *handler) writeParts(writer http.ResponseWriter, request *http.Request, target resource, body *cachedBody) {
+	output := bodyWriter{writer: writer}
 	for {
-		isConnected := writeData(writer, body.data)
+		isConnected := output.writeData(body.data)
 		target.build, target.key = body.buildNext, body.nextKey
 		h.selectCache(target).release(body)
 		if !isConnected || target.build == nil || request.Method == http.MethodHead {
@@ -55,7 +74,7 @@ func (h *handler) writeParts(writer http.ResponseWriter, request *http.Request, 
 		if body, err = h.buildPart(request.Context(), target); err != nil {
 			// Within a Content-Length, the mark could pass for the missing bytes.
 			if writer.Header().Get("Content-Length") == "" {
-				writeData(writer, []byte(incompleteMark))
+				output.writeData([]byte(incompleteMark))
 			}
 			_ = http.NewResponseController(writer).Flush() // The connection is aborted in any case.
 			panic(http.ErrAbortHandler)
