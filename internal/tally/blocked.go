@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/failover"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
@@ -87,16 +88,28 @@ func (t *Tally) refuseIfBlocked(s *shard, relayIndex int, requested relayRecord,
 		return false
 	}
 	if s.c.checkUnblocked(blocked.listRelays()) != nil {
-		// A record would be final, and the relay would delete the report that the round needs once the list is shorter.
+		// The list must become shorter, so the result is not to name the relay as blocked.
 		respond(protocol.Refuse(protocol.Unavailable, "this relay is in the tally's blocked_relays, which leaves too few relays for a result"))
 		return true
 	}
 	// Only a commit shows whether another node has included the report.
 	s.submitRecord(relayIndex, relayRecord{inclusion: protocol.Blocked}, vector.Vector{}, func(answer protocol.Message) {
 		if refusal, isRefusal := answer.(*protocol.Refusal); !isRefusal || refusal.Code != protocol.Unavailable {
-			answer = s.c.answerWithRecord(requested, s.records[relayIndex])
+			answer = s.answerBlockedRelay(relayIndex, requested)
 		}
 		respond(answer)
 	})
 	return true
+}
+
+// answerBlockedRelay needs the shard's mutex. While the shard is open, absent relays can leave too few for a result. The relay
+// must then still have its report when the list is shortened, and it deletes that after a final refusal.
+func (s *shard) answerBlockedRelay(relayIndex int, requested relayRecord) protocol.Message {
+	record := s.records[relayIndex]
+	if record.inclusion != protocol.Blocked || s.isClosed {
+		return s.c.answerWithRecord(requested, record)
+	}
+	refusal := protocol.Refuse(protocol.Unavailable, "this relay is in the tally's blocked_relays: ask the tally's operator why")
+	refusal.RetryAfter = failover.ComputeRetryLimit(s.c.round)
+	return refusal
 }

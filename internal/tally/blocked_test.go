@@ -17,15 +17,23 @@ func (f *fixture) blockRelays(relayIndexes ...int) {
 	}
 }
 
+// requireBlock requires the answer that follows a committed block while the shard is open.
+func (f *fixture) requireBlock(answer protocol.Message) {
+	f.t.Helper()
+	f.requireRefusalCode(answer, protocol.Unavailable)
+	assert.ExpectError(f.t, answer.(*protocol.Refusal), "blocked_relays: ask the tally's operator")
+	if answer.(*protocol.Refusal).RetryAfter == 0 {
+		f.t.Error("the refusal has no RetryAfter, so the relay would leave the node")
+	}
+}
+
 // Without the consent of the blocked relay, only 5 of the 6 required would answer.
 func TestBlockedRelayIsExcludedFromTheOpenRoundAndStillConsents(t *testing.T) {
 	for _, sendsReport := range []bool{true, false} {
 		f := newEnrolledFixture(t)
 		f.blockRelays(7)
 		if sendsReport {
-			refusal := f.sendFromRelay(7, f.contributions[7].Report)
-			f.requireRefusalCode(refusal, protocol.Rejected)
-			assert.ExpectError(t, refusal.(*protocol.Refusal), "blocked_relays")
+			f.requireBlock(f.sendFromRelay(7, f.contributions[7].Report))
 		}
 		f.sendReports(0x7f)
 		f.unresponsiveRelays = 0x03
@@ -34,6 +42,19 @@ func TestBlockedRelayIsExcludedFromTheOpenRoundAndStillConsents(t *testing.T) {
 			t.Errorf("with sendsReport %t the inclusion is %s, expected blocked", sendsReport, inclusion)
 		}
 	}
+}
+
+// A result needs 7 of the 8 relays. The list alone leaves as many, but relay 0 is absent.
+func TestShorterListSavesARoundWithAnAbsentRelay(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.blockRelays(7)
+	f.requireBlock(f.sendFromRelay(7, f.contributions[7].Report))
+	f.sendReports(0x7e)
+	f.requireTotal(-1)
+	f.requireBlock(f.sendFromRelay(7, f.contributions[7].Report))
+	f.settings.BlockedRelays = nil
+	f.sendReports(0x80)
+	f.requireTotal(0xfe)
 }
 
 func TestBlockLeavesAConfirmedReportInTheSum(t *testing.T) {
@@ -63,7 +84,7 @@ func TestEveryNodeConfirmsAReportThatPrecedesItsBlock(t *testing.T) {
 		c.settings.BlockedRelays = nil
 		c.blockRelays(7)
 		c.advanceBy(time.Second)
-		c.requireRefusalCode(c.sendToNode(slot, 7, c.contributions[7].Report), protocol.Rejected)
+		c.requireBlock(c.sendToNode(slot, 7, c.contributions[7].Report))
 	}
 	c.requireTotal(0x7f)
 }

@@ -62,7 +62,7 @@ func TestNewTallyInheritsABlockThatHasNoResult(t *testing.T) {
 		if isRestarted {
 			f.restartTally()
 		}
-		f.requireRefusalCode(f.sendFromRelay(7, f.contributions[7].Report), protocol.Rejected)
+		f.requireBlock(f.sendFromRelay(7, f.contributions[7].Report))
 		if !hasBlockProblem(f.tally, f.Roster.Relays[7].PublicKey.String()) {
 			t.Error("no problem names the inherited block")
 		}
@@ -117,7 +117,7 @@ func TestLongBlockListCostsNoRound(t *testing.T) {
 		f.settings.BlockedRelays = append(f.settings.BlockedRelays, identity.PublicKey(codec.HashValue(index)))
 	}
 	f.blockRelays(7)
-	f.requireRefusalCode(f.sendFromRelay(7, f.contributions[7].Report), protocol.Rejected)
+	f.requireBlock(f.sendFromRelay(7, f.contributions[7].Report))
 	f.sendReports(0x7f)
 	f.requireTotal(0x7f)
 }
@@ -163,7 +163,7 @@ func TestBlocksThatLeaveNoResultRefuseNoReportForGood(t *testing.T) {
 func TestBlockMayWithholdARole(t *testing.T) {
 	f := newEnrolledFixture(t)
 	f.blockRelays(0)
-	f.requireRefusalCode(f.sendFromRelay(0, f.contributions[0].Report), protocol.Rejected)
+	f.requireBlock(f.sendFromRelay(0, f.contributions[0].Report))
 	f.sendReports(0xfe)
 	f.advanceTo(f.round.GetReportDeadline().Add(f.Measurement.Schedule.ReportGrace))
 	f.requireTotal(0xfe)
@@ -179,7 +179,7 @@ func TestEditReplacesTheListOfAnUnreachableNode(t *testing.T) {
 	c.settings.BlockedRelays = nil
 	c.blockRelays(7)
 	c.advanceTo(c.round.Times.GetEndTime())
-	c.requireRefusalCode(c.sendToNode(0, 7, c.contributions[7].Report), protocol.Rejected)
+	c.requireBlock(c.sendToNode(0, 7, c.contributions[7].Report))
 	c.sendReports(0x7f)
 	c.requireTotal(0x7f)
 }
