@@ -13,7 +13,7 @@ import (
 // loadOutcomeFile reads the result or summary of a round whose entry has a result. It rebuilds a summary from the result.
 // If the result is corrupt or missing, or hasCacheMismatch holds, it drops the entry, which the next Step fetches again from the other collectors.
 func (l *Ledger) loadOutcomeFile(directory string, id protocol.RoundID) ([]byte, bool) {
-	data, found := l.env.LoadBytesOrExit(formatName(directory, id))
+	data, found := l.env.LoadCopyOrExit(formatName(directory, id))
 	if !found && directory == SummaryDirectory {
 		data, found = l.rebuildSummary(id)
 	}
@@ -38,7 +38,7 @@ func (l *Ledger) loadOutcomeFile(directory string, id protocol.RoundID) ([]byte,
 // rebuildSummary returns the summary that the round's entry names, if the stored result gives it.
 func (l *Ledger) rebuildSummary(id protocol.RoundID) (summary []byte, isRebuilt bool) {
 	var result protocol.Result
-	encoded, found := l.env.LoadBytesOrExit(formatName(ResultDirectory, id))
+	encoded, found := l.env.LoadCopyOrExit(formatName(ResultDirectory, id))
 	if !found || codec.Decode(encoded, &result) != nil {
 		return nil, false
 	}

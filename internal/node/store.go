@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
 )
@@ -72,9 +73,19 @@ func (e *Environment) ListFilesOrExit(directory string) []string {
 // LoadBytesOrExit returns the contents of a file. A corrupt file counts as missing: every role tolerates an old disk,
 // and that is what a disk without the file looks like.
 func (e *Environment) LoadBytesOrExit(name string) (data []byte, found bool) {
+	return e.loadFile(name, ErrCorrupt)
+}
+
+// LoadCopyOrExit is LoadBytesOrExit for a file that other collectors have too, and that any reader can request. It also counts
+// as missing without read permission.
+func (e *Environment) LoadCopyOrExit(name string) (data []byte, found bool) {
+	return e.loadFile(name, ErrCorrupt, fs.ErrPermission)
+}
+
+func (e *Environment) loadFile(name string, ignoredErrors ...error) (data []byte, found bool) {
 	data, err := e.Store.Read(name)
 	switch {
-	case errors.Is(err, ErrCorrupt):
+	case slices.ContainsFunc(ignoredErrors, func(ignored error) bool { return errors.Is(err, ignored) }):
 		e.Logger.Error("ignoring corrupt state file", "file", name, "error", err)
 	case !errors.Is(err, fs.ErrNotExist):
 		e.ExitOnError(err)
