@@ -77,7 +77,9 @@ func (r *Recorder) loadRound(id protocol.RoundID) (*Round, error) {
 // storeOrPollSibling takes the error of the attempt so far.
 func (r *Recorder) storeOrPollSibling(state *recording, err error) {
 	siblings := r.ledger.ListNodes(r.env.Key.Public())
-	if shares := r.takeShares(state, len(siblings) > 0); shares != nil {
+	nodeCount := len(siblings) + 1
+	siblings = slices.DeleteFunc(siblings, func(sibling ledger.PeerStatus) bool { return !sibling.IsReachable })
+	if shares := r.takeShares(state, nodeCount > 1, len(siblings)+1 < node.ComputeMajority(nodeCount)); shares != nil {
 		var record *Record
 		confine.Run(func() { record = state.published.BuildRecord(state.nonces, shares) })
 		for _, share := range shares {
@@ -86,15 +88,21 @@ func (r *Recorder) storeOrPollSibling(state *recording, err error) {
 		r.endAttempt(state, false, r.storeRecord(state.published.Times, codec.Encode(record)))
 		return
 	}
-	siblings = slices.DeleteFunc(siblings, func(sibling ledger.PeerStatus) bool { return !sibling.IsReachable })
 	if len(siblings) == 0 {
 		r.endAttempt(state, false, err)
 		return
 	}
+	// Every second request goes to the next slot, so that each node's shares have a copy soon. The others take turns.
+	index := max(slices.IndexFunc(siblings, func(sibling ledger.PeerStatus) bool { return sibling.Slot > r.env.NodeIndex }), 0)
+	isNextSlot := state.pollCount%2 == 0
+	if !isNextSlot {
+		index += 1 + state.pollCount/2%max(len(siblings)-1, 1)
+	}
 	state.pollCount++
-	sibling := siblings[state.pollCount%len(siblings)].Collector
+	sibling := siblings[index%len(siblings)].Collector
 	node.Request(r.env, sibling, r.buildSiblingRequest(state), r.ledger.GetTiming().SyncTimeout, func(response *protocol.AuditResponse, siblingErr error) {
-		r.endAttempt(state, siblingErr == nil && r.mergeResponse(state, response), errors.Join(err, siblingErr))
+		isFull := siblingErr == nil && r.mergeResponse(state, response)
+		r.endAttempt(state, isFull || isNextSlot && len(siblings) > 2, errors.Join(err, siblingErr))
 	})
 }
 
@@ -112,8 +120,9 @@ func (r *Recorder) endAttempt(state *recording, repeatsAtOnce bool, err error) {
 }
 
 // takeShares closes the recording and returns the argument of BuildRecord, or returns nil if it is too early. A node that
-// lacks a share waits for its siblings until half a grace period before the deadline.
-func (r *Recorder) takeShares(state *recording, hasSiblings bool) [][]uint64 {
+// lacks a share waits for its siblings until half a grace period before the deadline. One that is cut off from their majority
+// stores no partial record, which it would never replace by theirs.
+func (r *Recorder) takeShares(state *recording, hasSiblings, lacksMajority bool) [][]uint64 {
 	if state.nonces == nil {
 		return nil
 	}
@@ -125,7 +134,7 @@ func (r *Recorder) takeShares(state *recording, hasSiblings bool) [][]uint64 {
 	if len(state.shares) == 0 || !r.isTally(round.Round) && state.padProposal != proposal {
 		return nil
 	}
-	canWait := hasSiblings && r.env.GetUptime() < state.deadline-round.Measurement.Schedule.ReportGrace/2
+	canWait := lacksMajority || hasSiblings && r.env.GetUptime() < state.deadline-round.Measurement.Schedule.ReportGrace/2
 	taken := map[int]*protocol.AuditShare{}
 	for relayIndex, inclusion := range round.Proposal.Inclusions {
 		if inclusion != protocol.Included {

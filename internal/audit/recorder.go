@@ -181,15 +181,20 @@ func (r *Recorder) stepRecording(state *recording, alarm *node.Alarm) bool {
 	entry := r.ledger.Get(state.round.ID)
 	uptime := r.env.GetUptime()
 	pollUptime := func(deadline time.Duration) bool { return alarm.PollDeadline(alarm.Now.Add(deadline - uptime)) }
+	hasExpired := func(times protocol.Times) bool {
+		alarm.ScheduleStep(times.GetExpiryTime())
+		// The shares expire with the round key. No node can compute them again, so a clock that is ahead must not erase them.
+		return r.ledger.ReadKeyTime(2 * r.ledger.GetTiming().SyncTimeout).HasPassed(times.GetExpiryTime())
+	}
 	switch {
 	case state.isClosed || entry != nil && entry.IsAborted():
 		return false
 	case entry == nil:
 		// The ledger drops the entry of a corrupt result while it fetches that again.
-		return state.deadline > 0 && !pollUptime(state.deadline) || state.deadline == 0 && !alarm.PollDeadline(state.round.Times.GetExpiryTime())
+		return state.deadline > 0 && !pollUptime(state.deadline) || state.deadline == 0 && !hasExpired(state.round.Times)
 	case entry.IsPublished():
 		state.startDeadline(uptime)
-	case alarm.PollDeadline(entry.Times.GetExpiryTime()):
+	case hasExpired(entry.Times):
 		return false
 	}
 	if state.deadline > 0 && pollUptime(state.deadline) {

@@ -116,6 +116,35 @@ func TestStartWithTheClockAheadErasesNoRecord(t *testing.T) {
 	f.expectState(false, true)
 }
 
+func TestStartWithTheClockAheadErasesNoShare(t *testing.T) {
+	f := newKeeperFixture(t)
+	f.clockError = 30 * 24 * time.Hour
+	f.runtime.StepWallClock(f.clockError)
+	f.restartNode(2)
+	share := slices.Repeat([]uint64{1}, 200)
+	f.recorder.AddShare(f.Round, protocol.AuditShare{Words: share})
+	f.advanceTo(f.runtime.Now())
+	if share[0] == 0 {
+		t.Error("the share is erased before the expiry")
+	}
+	f.advanceTo(f.Round.Times.GetExpiryTime().Add(f.clockError + time.Second))
+	if share[0] != 0 {
+		t.Error("the share outlasts the expiry")
+	}
+}
+
+func TestSharesExpireAlthoughNoCollectorConfirmsTheTime(t *testing.T) {
+	f := newKeeperFixture(t)
+	f.restartNode(2)
+	share := slices.Repeat([]uint64{1}, 200)
+	f.recorder.AddShare(f.Round, protocol.AuditShare{Words: share})
+	f.runtime.SetTime(f.Round.Times.GetExpiryTime())
+	f.runtime.RunUntilIdle(f, func(network.Collector, protocol.Message) protocol.Message { return nil })
+	if share[0] != 0 {
+		t.Error("the share outlasts the expiry")
+	}
+}
+
 func TestRecordExpiresAlthoughNoCollectorConfirmsTheTime(t *testing.T) {
 	f := newKeeperFixture(t)
 	f.publishResult()
