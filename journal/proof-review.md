@@ -14,8 +14,8 @@ A limit is proven by two executions that no party can tell apart. In one of them
 | [Moved event](bugs/forwarder-stall-moves-events.md) | Holds for some positive bound | 0.5 s is a choice. |
 | [A subprocess that no scan has seen](bugs/orphan-failure-costs-wrong-round.md) | No limit | A tracer can tell both apart, at the cost of set-user-ID programs. It is a known issue. |
 | [Revert to a memory snapshot](bugs/memory-snapshot-with-advancing-clocks.md) | Holds for some positive bound | 6 s is a choice. |
-| [Revert between the readings around a restart](bugs/revert-before-a-reboot.md#the-limits) | Holds | Its extent is a choice, as its file says. A relay that counted nothing before its first reading would lack the same traffic. |
-| [Revert before a restart of the tally](bugs/revert-before-a-reboot.md#the-limits) | Holds only if all collectors restart and every relay is reverted | Otherwise a collector that has kept running, or the other relays' gains, tell the two executions apart. No message carries those, so the usual case is a limit of today's messages and not a proven one. |
+| [Revert between the readings around a restart](bugs/revert-before-a-reboot.md#the-limit) | Holds | Its extent is a choice, as its file says. A relay that counted nothing before its first reading would lack the same traffic. |
+| [Revert before a restart of the tally](bugs/revert-before-a-tally-restart.md) | Holds only if all collectors restart and every relay is reverted | Otherwise a collector that has kept running, or the other relays' gains, tell the two executions apart. No message carries those, so the usual case is a limit of the messages, and a known issue. |
 | [Late copy](bugs/copy-reaches-tally-after-closing.md) | Holds | Some vote is the first irrevocable one in every design. |
 | [Late dispute](bugs/late-dispute-missing-from-result.md) | Holds in its second form, for protocols that give one result while any one keeper keeps `round-keys/` | It shows that some window of any length exists, not that today's is the narrowest. A further phase would spare keepers that are down before the first vote. |
 | [Unlike event type](bugs/unlike-event-type-is-ignored.md) | Holds | A list of ignored types would make the inclusion depend on one user. |
