@@ -85,16 +85,21 @@ func (r *Register) mayJoinPartially() bool { return !r.isEvicted && r.AllowsPart
 
 // canJoin is false while a join needs a peer that is unreachable. It would only preempt the proposers that have a
 // majority without this node.
-func (r *Register) canJoin() bool {
-	missingCount := node.ComputeMajority(len(r.Slots)) - r.selectNodes(false, true).reachableCount
-	canJoin := missingCount <= 0 || r.mayJoinPartially()
-	if missingCount != 1 {
+func (r *Register) canJoin() bool { return r.countMissingPeers() <= 0 || r.mayJoinPartially() }
+
+// countMissingPeers returns by how many the reachable peers fall short of a majority without this node.
+func (r *Register) countMissingPeers() int {
+	return node.ComputeMajority(len(r.Slots)) - r.selectNodes(false, true).reachableCount
+}
+
+// updatePeerWait starts or ends the wait of hasWaitedForPeers, also during an attempt or a backoff. It needs the mutex.
+func (r *Register) updatePeerWait() {
+	if r.isVoter || r.countMissingPeers() != 1 {
 		r.isWaiting = false
 	} else if !r.isWaiting {
 		r.isWaiting = true
 		r.blockedSince = r.env.GetUptime()
 	}
-	return canJoin
 }
 
 // hasWaitedForPeers reports whether the peers that are unreachable have had their partialJoinDelay. A partial join comes
@@ -108,11 +113,8 @@ func (r *Register) selectJoinPeers() nodeList {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	nodes := r.selectNodes(false, true)
-	for index := len(nodes.slots) - 1; index >= 0 && r.hasWaitedForPeers(); index-- {
-		if _, isReachable := r.FindNode(nodes.slots[index]); !isReachable {
-			nodes.slots = slices.Delete(nodes.slots, index, index+1)
-			nodes.endpoints = slices.Delete(nodes.endpoints, index, index+1)
-		}
+	if r.hasWaitedForPeers() {
+		r.omitUnreachablePeers(&nodes)
 	}
 	return nodes
 }

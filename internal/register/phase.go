@@ -39,6 +39,16 @@ func (r *Register) selectNodes(includesSelf, includesPeers bool) (nodes nodeList
 	return nodes
 }
 
+// omitUnreachablePeers takes a list without this node.
+func (r *Register) omitUnreachablePeers(nodes *nodeList) {
+	for index := len(nodes.slots) - 1; index >= 0; index-- {
+		if _, isReachable := r.FindNode(nodes.slots[index]); !isReachable {
+			nodes.slots = slices.Delete(nodes.slots, index, index+1)
+			nodes.endpoints = slices.Delete(nodes.endpoints, index, index+1)
+		}
+	}
+}
+
 // checkResponse keeps a node that two addresses lead to from counting twice.
 func (n nodeList) checkResponse(index int, response *protocol.RegisterResponse) error {
 	if response.Slot != n.slots[index] {

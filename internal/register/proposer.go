@@ -89,6 +89,7 @@ func (r *Register) Step(alarm *node.Alarm) {
 }
 
 func (r *Register) beginAttempt(alarm *node.Alarm) bool {
+	r.updatePeerWait()
 	isIdle := r.isVoter && r.change == nil
 	if r.isDeleted || r.isAttempting || isIdle || !r.pollBackoff(alarm) {
 		return false
@@ -210,7 +211,12 @@ func (r *Register) prepare(change Change) {
 	request, known := r.newPromiseRequest()
 	r.beginTransfer(protocol.RegisterVersion{Ballot: request.Version.Ballot, Sequence: 1}, known)
 	r.runPhase(r.selectNodes(true, false), request, Value{}, 1, func(own []*protocol.RegisterResponse) {
-		r.runPhase(r.selectNodes(false, true), request, Value{}, node.ComputeMajority(len(r.Slots))-1, func(others []*protocol.RegisterResponse) {
+		peers, neededCount := r.selectNodes(false, true), node.ComputeMajority(len(r.Slots))-1
+		// The nodes of a bare majority join one by one. The refusal of the last would make this wait for the unreachable ones.
+		if len(r.Slots) > 3 && peers.reachableCount == neededCount {
+			r.omitUnreachablePeers(&peers)
+		}
+		r.runPhase(peers, request, Value{}, neededCount, func(others []*protocol.RegisterResponse) {
 			if _, latest, err := selectLatest(request.Known, known, append(own, others...)); err != nil {
 				r.failAttempt(err)
 			} else {

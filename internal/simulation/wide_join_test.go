@@ -21,6 +21,10 @@ func runLateMajorityReturn(t *testing.T, nodeCount int) error {
 				}
 			}
 		})
+		if nodeCount > 9 {
+			// The joins of all nodes after the expiry would take minutes.
+			s.runAt(s.schedule.RoundDuration+s.schedule.ReportGrace+s.schedule.PublishTimeout+400*time.Millisecond, func() { s.isFinished = true })
+		}
 	})
 	return err
 }
@@ -30,5 +34,9 @@ func TestMajorityOfFiveNodesRejoinsWithinAShortGracePeriod(t *testing.T) {
 }
 
 func TestMajorityOfNineNodesRejoinsWithinAShortGracePeriod(t *testing.T) {
-	knownissue.ExpectFailure(t, "wide-tally-rejoins-slowly", runLateMajorityReturn(t, 9), "is published: false")
+	assert.RequireNoError(t, runLateMajorityReturn(t, 9))
+}
+
+func TestMajorityOfSixteenNodesRejoinsWithinAShortGracePeriod(t *testing.T) {
+	knownissue.ExpectFailure(t, "wide-tally-rejoins-slowly", runLateMajorityReturn(t, 16), "is published: false")
 }
