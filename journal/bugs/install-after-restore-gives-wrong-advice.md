@@ -16,4 +16,4 @@ Before that, a keeper's node that has never started stores the command's ID at a
 
 **Cost.** Such a command in a trial restore withdraws for real, as it does for a keeper of one node.
 
-**Tests.** `TestRestoredKeeperInstallsAFileWithoutItsEndorsementBeforeItsNodesAreReplaced` and `TestWithdrawalAtARestoredKeeperPreventsTheCommitBesideItsSilentNodes`. `TestRestoredNodeNeedsAMajorityOnlyToWithdrawAnEndorsementThatCanBeCommitted` now stops the tally to get its refusal.
+**Tests.** `TestRestoredKeeperInstallsAFileWithoutItsEndorsementBeforeItsNodesAreReplaced` and `TestWithdrawalAtARestoredKeeperPreventsTheCommitBesideItsSilentNodes`. `TestRestoredNodeNeedsAMajorityOnlyToWithdrawAnEndorsementThatCanBeCommitted` now stops the tally to get its refusal. Another model planted a withdrawal that never needs a majority, and one that always does, and it failed for both.

@@ -10,4 +10,4 @@
 
 **Not chosen.** Ignoring dropped approvals. An operator who means to withdraw another file would then get exit status 0 without an effect.
 
-**Test.** `TestDroppedApprovalsCanBeRepeatedInTheirOrder`. The simulation's oracle no longer takes the second repetition after an image for a withdrawal of the first.
+**Test.** `TestDroppedApprovalsCanBeRepeatedInTheirOrder`. The simulation's oracle no longer takes the second repetition after an image for a withdrawal of the first. Another model planted a node that never resets, and `TestDiskImageUndoesNoWithdrawal` still failed.

@@ -12,4 +12,4 @@
 
 **Test.** `TestResetKeepsTheLimitsOfAFollowedRoster`, which was expected to fail.
 
-Three tests of following after a restore were adapted. Another model planted a wait that never begins, and one that never ends, and all three failed for both. They then missed a merge that marks no entry. `TestSiblingDoesNotFollowARosterThatARestoreHasDropped` catches that again, with a backup that lacks the roster.
+Three tests of following after a restore were adapted. Another model planted a wait that never begins, and one that never ends, and all three failed for both. They then missed a merge that marks no entry. `TestSiblingDoesNotFollowARosterThatARestoreHasDropped` catches that again, with a backup that lacks the roster, as another model has confirmed by planting it.
