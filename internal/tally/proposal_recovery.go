@@ -16,15 +16,17 @@ func (t *Tally) stepProposalRecovery(r *round, alarm *node.Alarm, timing ledger.
 		state.lastRecoveryPoll = alarm.Now
 	} else if alarm.PollElapsed(state.lastRecoveryPoll, timing.AddQueueDelay(timing.SyncInterval)) {
 		state.lastRecoveryPoll = alarm.Now
-		t.requestLatestProposals(r.collection, timing)
+		t.requestLatestProposals(r, timing)
 	}
 }
 
 // requestLatestProposals adopts a proposal that another run has signed and that has no vote yet. Its masked sum
-// has left the tally already.
-func (t *Tally) requestLatestProposals(c *collection, timing ledger.Timing) {
+// has left the tally already. The ledger fetches one that has a vote, of which each answer would carry up to two further copies.
+func (t *Tally) requestLatestProposals(r *round, timing ledger.Timing) {
+	c := r.collection
+	state := &r.coordinator
 	entry := t.ledger.Get(c.round.ID)
-	if entry == nil {
+	if entry == nil || t.ledger.GetPeerInventory(c.round.Network.Keepers[0].PublicKey, c.round.ID).Votes != 0 {
 		return
 	}
 	request := &protocol.AdvanceRequest{Inventory: entry.Inventory, Evidence: protocol.Evidence{Round: entry.ID}, NeedsLatestProposal: true}
@@ -32,8 +34,15 @@ func (t *Tally) requestLatestProposals(c *collection, timing ledger.Timing) {
 	for _, keeper := range c.round.Network.Keepers {
 		keeperNodes = append(keeperNodes, t.ledger.ListNodes(keeper.PublicKey)...)
 	}
-	for _, asked := range slices.DeleteFunc(keeperNodes, func(status ledger.PeerStatus) bool { return !status.IsReachable }) {
+	for _, asked := range keeperNodes {
+		if !asked.IsReachable || slices.Contains(state.recoveryAddresses, asked.Address) {
+			continue
+		}
+		state.recoveryAddresses = append(state.recoveryAddresses, asked.Address)
 		node.Request(t.env, asked.Collector, request, timing.SyncTimeout, func(response *protocol.AdvanceResponse, err error) {
+			t.mutex.Lock()
+			state.recoveryAddresses = slices.DeleteFunc(state.recoveryAddresses, func(address string) bool { return address == asked.Address })
+			t.mutex.Unlock()
 			if err != nil || response.LatestProposal == nil {
 				return
 			}

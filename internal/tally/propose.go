@@ -54,6 +54,8 @@ type coordinator struct {
 	hasRegisterBallot bool
 	// lastRecoveryPoll is when the keepers were last asked for a proposal of another run, or there was last no need.
 	lastRecoveryPoll time.Time
+	// recoveryAddresses lists the keepers' nodes to which such a request is running.
+	recoveryAddresses []string
 	// pending is set once this node has read a committed pending proposal.
 	pending *pendingProposal
 }
