@@ -132,6 +132,7 @@ func TestPermanentRefusalEndsARequest(t *testing.T) {
 	for delay, expectedCount := range map[string]int64{"1": 31, "20": 2, "60": 1, "86400": 1, "in 20s": 2, "in 60s": 1} {
 		synctest.Test(t, func(t *testing.T) {
 			var requestCount atomic.Int64
+			start := time.Now()
 			_, err := newPipeClient(t, func(connection io.Writer) {
 				requestCount.Add(1)
 				header := delay
@@ -143,6 +144,9 @@ func TestPermanentRefusalEndsARequest(t *testing.T) {
 			assert.ExpectError(t, err, "status 429")
 			if requestCount.Load() != expectedCount {
 				t.Errorf("%d requests with Retry-After %s, expected %d", requestCount.Load(), delay, expectedCount)
+			}
+			if elapsed := time.Since(start); expectedCount == 1 && elapsed > 0 {
+				t.Errorf("Retry-After %s fails the request after %s of simulated time, expected at once", delay, elapsed)
 			}
 		})
 	}

@@ -16,3 +16,12 @@ No search for a secret that must be absent is repeated after a failure.
 **Cost.** None on an idle machine.
 
 **Check.** Another model made the keepers erase nothing. Both tests of the expiry failed, and neither skipped its attempt.
+
+**Check.** A model that did not write the change planted these faults in the tests that now have 10 minutes. Each test failed in its search for the secret, or in its wait for the erasure.
+
+| Planted fault | Tests that fail |
+|---|---|
+| A key's worker outlives the erasure; a key is erased only at the expiry | `TestKeeperAfterVoteAndTallyDisk`, `TestReplicatedKeeperAfterVoteWithOfflineNodes`, `TestSingleBallotAndTopUpAreUnreadable`, `TestKeeperAfterAbort` |
+| A key file is unlinked without being overwritten | The same, apart from the third, which did not run |
+| A relay collects no garbage | `TestRelayKeepsNoCopyOfACausePerRejectedLine` |
+| A relay keeps the lines that it has counted | `TestRelay` |
