@@ -89,3 +89,39 @@ func TestReplicatedTallyClosesBeforeTheExpiryOnSlowKeepersLinks(t *testing.T) {
 	assert.RequireNoError(t, checkClosing(1))
 	knownissue.ExpectFailure(t, "slow-links-delay-results", checkClosing(3), "follows the expiry")
 }
+
+// This is TestPlannedRateCarriesEveryReport of tests/links with its closing, and without the losses that make its outcome random. At
+// 7 KB/s the first round's reports and closing need about a minute of the three until its expiry. The later rounds take the rest.
+func TestLinksThatSlowAtARoundsEndCarryItsClosing(t *testing.T) {
+	size := newSmallLayout(3, 1, 1)
+	size.relayCount = 36
+	size.sketchBitCount = 8 * 16 << 10
+	size.schedule.RoundDuration = time.Minute
+	size.schedule.EnrollWindow = time.Minute
+	size.schedule.ReportGrace = 2 * time.Minute
+	size.schedule.PublishTimeout = time.Minute
+	checkClosing := func(rate float64) error {
+		s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "slowed links", layout: size, plan: func(s *simulator) {
+			s.setHorizon(1)
+			s.runFaultStep(s.schedule.RoundDuration-time.Second-s.now, func() {
+				s.encodesPolls = true
+				for _, h := range s.collectors[0].nodes {
+					s.limitRate(h, rate)
+				}
+				s.links.chargesSmallMessages = true
+				s.liftLimitsAfterResult()
+			})
+			s.runFaultStep(270*time.Second-s.now, func() { clear(s.links.rates) })
+		}}})
+		round := s.observations.rounds[0]
+		if round.result == nil || round.publishedAt > convertTick(round.Times.Expiry) {
+			return fmt.Errorf("%s has %d confirmed reports and no result by its expiry", round, len(round.confirmed))
+		}
+		if s.violation != "" {
+			t.Fatal(s.violation)
+		}
+		return nil
+	}
+	assert.RequireNoError(t, checkClosing(26_000))
+	knownissue.ExpectFailure(t, "slow-links-delay-results", checkClosing(7000), "36 confirmed reports and no result")
+}

@@ -61,6 +61,7 @@ func BenchmarkFaults(b *testing.B) {
 	restarts.reportGrace = 20 * time.Second
 	runRow(b, "restarts", restarts)
 	runRow(b, "degraded", scenario{relayCount: 90, tallyNodeCount: 3, megabitRate: 1.8, degradedNodeCount: 1})
+	runRow(b, "slowed", slowedLinks)
 }
 
 func runRow(b *testing.B, name string, s scenario) {

@@ -51,14 +51,18 @@ func TestQuarterOfThePlannedRateCarriesASmallRound(t *testing.T) {
 	})
 }
 
-// The rate is what plan would state for the reports alone. The first small requests take seconds of these links, and a handshake from each relay
-// half a minute. The closing often outlasts the publish_timeout of a minute: see journal/bugs/slow-links-delay-results.md.
+// slowedLinks falls to 0.21 Mbit/s, which plan would state for the reports alone. The first small requests take seconds of these links, and
+// a handshake from each relay half a minute.
+var slowedLinks = scenario{
+	relayCount: 300, tallyNodeCount: 3, isSmall: true, megabitRate: 0.21 / degradedFraction, degradedNodeCount: 3,
+	reportGrace: 2 * time.Minute, enrollWindow: time.Minute,
+}
+
+// The closing outlasts the publish_timeout of a minute by chance, so only BenchmarkFaults awaits it. The simulation's
+// TestLinksThatSlowAtARoundsEndCarryItsClosing shows that deterministically.
 func TestPlannedRateCarriesEveryReport(t *testing.T) {
-	const plannedMegabitRate = 0.21
-	s := scenario{
-		relayCount: 300, tallyNodeCount: 3, isSmall: true, megabitRate: plannedMegabitRate / degradedFraction, degradedNodeCount: 3,
-		reportGrace: 2 * time.Minute, enrollWindow: time.Minute, endsAfterReports: true,
-	}
+	s := slowedLinks
+	s.endsAfterReports = true
 	runInParallel(t, func() {
 		if confirmedCount := len(runScenario(t, s).confirmationTimes); confirmedCount != s.relayCount {
 			t.Errorf("%d reports are confirmed by the round's expiry, expected %d", confirmedCount, s.relayCount)
