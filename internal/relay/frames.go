@@ -50,7 +50,7 @@ func (s *Session) consumeHeartbeat(line []byte) bool {
 	// and such a heartbeat does not end an added frame.
 	isCheckable := h.Sequence == 0 || h.Run == opening.Run && h.Sequence == opening.Sequence+1
 	isValid = isValid || !isCheckable
-	if isValid && (s.beginWait(h, r.computeReadingWait) || s.beginWait(h, r.computePredecessorWait)) {
+	if isValid && (s.beginWait(h, r.computeReadingWait) || s.beginWait(h, s.computePredecessorWait)) {
 		return false
 	}
 	switch {

@@ -15,6 +15,8 @@ const (
 	statusTimeout = 10 * time.Second
 	// backlogTimeout is the time after an interruption or a wait in which the relay reads the connections of a source's runs in order.
 	backlogTimeout = time.Second
+	// maxFollowerDelay exceeds the time in which a follower reads what its log has.
+	maxFollowerDelay = 4 * time.Second
 )
 
 // descriptorWait is the wait for a status that was requested from the machine's uptime since on. It ends by the uptime until.
@@ -67,7 +69,8 @@ func (r *Relay) computeReadingWait(h coverage.Heartbeat) time.Duration {
 }
 
 // computePredecessorWait returns for how long h waits for the end of the previous run, which another connection may hold unread.
-func (r *Relay) computePredecessorWait(h coverage.Heartbeat) time.Duration {
+func (s *Session) computePredecessorWait(h coverage.Heartbeat) time.Duration {
+	r := s.relay
 	latest := r.tracker.Latest[h.Source]
 	followsCleanExit := latest.Run == h.Previous && latest.IsLast
 	if h.Sequence > 0 || latest.Run == "" || followsCleanExit || r.tracker.FindCountingRound(h) != nil {
@@ -75,16 +78,27 @@ func (r *Relay) computePredecessorWait(h coverage.Heartbeat) time.Duration {
 	}
 	uptime := r.env.GetUptime()
 	resumedAt := r.clock.interruptedAt
-	for _, s := range r.sessions {
+	// The evidence of an overlap, or of an undated backlog, must precede a seal.
+	age, isSameBoot := r.computeAge(h)
+	latestAge, isLatestOfBoot := r.computeAge(latest)
+	mayFollowLatest := isSameBoot && !h.IsUndated && latest.Run != h.Run && (!isLatestOfBoot || latestAge >= age)
+	var followerWait time.Duration
+	for _, other := range r.sessions {
+		if h.Previous == "" || h.Previous == h.Run || other.hasInputEnded {
+			continue
+		}
+		if mayFollowLatest && other != s && other.position.Latest.Run == latest.Run {
+			followerWait = maxFollowerDelay - age
+		}
 		switch {
-		case s.waitingRun != h.Previous || h.Previous == "" || h.Previous == h.Run || s.hasInputEnded:
-		case s.IsWaiting():
+		case other.waitingRun != h.Previous:
+		case other.IsWaiting():
 			return tablePollInterval
 		default:
-			resumedAt = max(resumedAt, s.resumedAt)
+			resumedAt = max(resumedAt, other.resumedAt)
 		}
 	}
-	return min(resumedAt+backlogTimeout-uptime, tablePollInterval)
+	return min(max(resumedAt+backlogTimeout-uptime, followerWait), tablePollInterval)
 }
 
 // beginWait makes the session wait at h for as long as computeWait returns a positive time, and reports whether it does.

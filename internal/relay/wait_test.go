@@ -88,3 +88,22 @@ func TestStoppingRelayWaitsOnlyForASourceThatMayBeStoppingToo(t *testing.T) {
 		}
 	}
 }
+
+// The first run's follower stays connected, and sends its last frames up to 3 s late.
+func TestRunWaitsForTheFollowerOfItsPredecessor(t *testing.T) {
+	restartAt := func(second, delay float64) func(*fixture, *daemon) {
+		return func(f *fixture, d *daemon) {
+			f.advanceTo(second)
+			d.isDisconnected = true
+			d.stop()
+			f.startDaemon()
+			f.advanceTo(second + delay)
+			d.isDisconnected = false
+		}
+	}
+	runScenarios(t, map[string]scenario{
+		"in the round":            {restartAt(20.2, 3), []int64{60, 60}},
+		"before its end":          {restartAt(58.2, 3), []int64{60, 60}},
+		"follower that is paused": {restartAt(57.2, 30), []int64{noReport, 60}},
+	})
+}
