@@ -46,6 +46,7 @@ A limit is proven by two executions that no party can tell apart. In one of them
 |---|---|---|
 | [Pause across a boundary](bugs/pause-excludes-follower.md) | Holds | A witness process can be stalled with `send`. Including only an empty backlog would show the load. |
 | [A line that a tear can produce](bugs/log-line-excludes-busy-relay.md) | Holds for a terminal | A pipe avoids it, but lets a daemon's buffering give wrong totals. |
+| [A terminated helper with a pipe to the command](bugs/helper-with-private-pipe-costs-round.md) | Holds | A tracer could see that nothing from the pipe has reached the output so far, but the helper may die with its first event. |
 | [A late write that `shred` overwrites](bugs/shred-overwrites-late-write.md) | Holds for the follower and the relay | A producer that repeats the frame avoids it, so for the project's producers it is a known issue. |
 | [Power loss in the enroll window](bugs/crash-in-enroll-window.md) | Holds | A clone can keep every identifier of the machine. A flag would not make the total exact. |
 | [Second failure after a late return](bugs/second-failure-after-late-return.md) | Holds for some positive wait | The wait's length is a choice, as its file says. |

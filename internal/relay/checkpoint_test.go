@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -115,4 +116,21 @@ func TestSavedReportHasOneSizeWhetherOrNotItIsConfirmed(t *testing.T) {
 	if sizes[0] != sizes[1] {
 		t.Errorf("the confirmed report has %d bytes and the unconfirmed one %d, expected equal sizes", sizes[0], sizes[1])
 	}
+}
+
+// The checkpoint has a field that this version lacks, and none of its optional ones.
+func TestCheckpointWithAnUnknownFieldResumes(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
+	f.startDaemon()
+	f.stopRelayBetween(20, 21, func() {
+		data, err := f.store.Read("checkpoint")
+		assert.RequireNoError(t, err)
+		var record map[string]any
+		assert.RequireNoError(t, codec.Decode(data, &record))
+		tracker, _ := record["tracker"].(map[any]any)
+		tracker["idle_until"] = map[string]any{"boot": f.getBootID(), "uptime": 1}
+		delete(tracker, "verified_stops")
+		assert.RequireNoError(t, f.store.Write("checkpoint", codec.Encode(record)))
+	})
+	f.requireCounts(60)
 }

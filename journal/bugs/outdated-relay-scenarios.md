@@ -16,7 +16,7 @@ The checker had also excused `no_report` after any keeper that returned in the l
 | Planted fault | Test | Outcome |
 |---|---|---|
 | A relay withdraws a report whose confirmation it has missed | `relay_misses_its_confirmation` | Fails |
-| A relay takes an included report without a confirmation for omitted | The same | Passed at first. The guess that a repeat is confirmed before the relay sees the result was wrong: the probe searched the log for a message that the relay no longer has. It now reads the warning of a result without the report, and the scenario fails. The model that repaired the probe planted this again. |
+| A relay takes an included report without a confirmation for omitted | The same | Passed at first. The guess that a repeat is confirmed before the relay sees the result was wrong: the probe searched the log for a message that the relay no longer has. It now reads the warning of a result without the report, and the scenario fails. A model that had not repaired it planted this again. |
 | A refused run sends no conflict notice | `relay_resumes_old_checkpoint_after_its_report` | Fails |
 | A late keeper has the whole settle time again | `TestLateKeeperExemptsRelayOnlyIfItsSealCouldNotBeHeld` | Fails |
 | A relay never raises its sequence number | `TestTallyWitnessesARevertBeyondTheAllowance` | Fails |
