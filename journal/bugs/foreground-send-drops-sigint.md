@@ -17,4 +17,4 @@ The second condition covers `pkill kalcount`, which misses the daemon. The witne
 
 **Cost.** A further process in a terminal's foreground. A signal to the group before the witness has started, in the command's first milliseconds, arrives twice. If it ends the witness, so do the later ones.
 
-**Tests.** `TestEachSignalReachesTheDaemonOnceInATerminalsForeground`, `TestSignalReachesTheDaemonAfterTheKillOfTheWitness`. `TestCtrlCReachesTheDaemonOnce` now waits for heartbeat 1, which follows the witness's start.
+**Tests.** `TestEachSignalReachesTheDaemonOnceInATerminalsForeground`, `TestSignalReachesTheDaemonAfterTheKillOfTheWitness`. `TestCtrlCReachesTheDaemonOnce` now waits for heartbeat 1, which follows the witness's start. Another model made `send` pass on every signal, and it failed.
