@@ -12,4 +12,4 @@
 
 **Cost.** Near an expiry, nodes on a full link repeat each other's work again.
 
-**Tests.** `TestLongerPathsDoNotDelayATakeoverUntilTheExpiry` fails without the bound, and `TestLongerPathIsNoLastingQueueDelay` covers the baseline. The reader's poll has only the finder's scripts.
+**Tests.** `TestLongerPathsDoNotDelayATakeoverUntilTheExpiry` fails without the bound, and `TestLongerPathIsNoLastingQueueDelay` covers the baseline. `TestReadAfterASlowPeriodGetsItsPollBeforeItsTimeout` fails without the bound on the reader's poll.

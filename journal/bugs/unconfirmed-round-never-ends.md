@@ -13,3 +13,5 @@ Found by three independent models.
 **Cost.** Such a round never becomes `aborted`. The other keepers keep their ballots, which hold only a certified sum.
 
 **Test.** `TestCertifiedRoundWithAbortVoteEndsAtItsExpiry`.
+
+Two finders' scripts took a keeper down before the reports, which now need every keeper. Their adapted forms wait for the reports. A model that had not written them planted the old fault, by never dropping an abandoned entry: both failed with it, and both passed without it and as controls.
