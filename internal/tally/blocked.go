@@ -103,10 +103,10 @@ func (t *Tally) refuseIfBlocked(s *shard, relayIndex int, requested relayRecord,
 }
 
 // answerBlockedRelay needs the shard's mutex. While the shard is open, absent relays can leave too few for a result. The relay
-// must then still have its report when the list is shortened, and it deletes that after a final refusal.
+// must then still have its report when the list is shortened, and it deletes that after a final refusal. findEarlyAnswer gives one later.
 func (s *shard) answerBlockedRelay(relayIndex int, requested relayRecord) protocol.Message {
 	record := s.records[relayIndex]
-	if record.inclusion != protocol.Blocked || s.isClosed {
+	if record.inclusion != protocol.Blocked {
 		return s.c.answerWithRecord(requested, record)
 	}
 	refusal := protocol.Refuse(protocol.Unavailable, "this relay is in the tally's blocked_relays: ask the tally's operator why")

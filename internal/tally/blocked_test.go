@@ -38,10 +38,23 @@ func TestBlockedRelayIsExcludedFromTheOpenRoundAndStillConsents(t *testing.T) {
 		f.sendReports(0x7f)
 		f.unresponsiveRelays = 0x03
 		f.requireTotal(0x7f)
+		f.requireRefusalCode(f.sendFromRelay(7, f.contributions[7].Report), protocol.Rejected)
 		if inclusion := f.readResult().Proposal.Inclusions[7]; inclusion != protocol.Blocked {
 			t.Errorf("with sendsReport %t the inclusion is %s, expected blocked", sendsReport, inclusion)
 		}
 	}
+}
+
+func TestRefusalOfABlockedRelayIsFinalOnceItsShardIsClosed(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.blockRelays(7)
+	f.requireBlock(f.sendFromRelay(7, f.contributions[7].Report))
+	f.sendReports(0x7f)
+	f.unresponsiveRelays = 0xff
+	f.requireTotal(-1)
+	refusal := f.sendFromRelay(7, f.contributions[7].Report)
+	f.requireRefusalCode(refusal, protocol.Rejected)
+	assert.ExpectError(t, refusal.(*protocol.Refusal), "blocked_relays")
 }
 
 // A result needs 7 of the 8 relays. The list alone leaves as many, but relay 0 is absent.

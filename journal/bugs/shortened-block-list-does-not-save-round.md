@@ -12,4 +12,4 @@
 
 **Cost.** A blocked relay uploads its report about eight times per round. The round closes as soon as enough relays have reported, so it can still list some as `blocked` after the list is shortened.
 
-**Tests.** `TestShorterListSavesARoundWithAnAbsentRelay`. Six tests that expected the final refusal now require the text of this one, which only a committed block gives.
+**Tests.** `TestShorterListSavesARoundWithAnAbsentRelay`. Six tests that expected the final refusal now require the text of this one, which only a committed block gives. Another model planted three faults (no block, no commit, a final refusal), and they caught each. A fourth showed that none required a final refusal any more, which `TestRefusalOfABlockedRelayIsFinalOnceItsShardIsClosed` now does.
