@@ -79,7 +79,8 @@ func (r *Recorder) storeOrPollSibling(state *recording, err error) {
 	siblings := r.ledger.ListNodes(r.env.Key.Public())
 	nodeCount := len(siblings) + 1
 	siblings = slices.DeleteFunc(siblings, func(sibling ledger.PeerStatus) bool { return !sibling.IsReachable })
-	if shares := r.takeShares(state, nodeCount > 1, len(siblings)+1 < node.ComputeMajority(nodeCount)); shares != nil {
+	state.wasCutOff = state.wasCutOff || state.published != nil && len(siblings)+1 < node.ComputeMajority(nodeCount)
+	if shares := r.takeShares(state, nodeCount > 1); shares != nil {
 		var record *Record
 		confine.Run(func() { record = state.published.BuildRecord(state.nonces, shares) })
 		for _, share := range shares {
@@ -120,9 +121,9 @@ func (r *Recorder) endAttempt(state *recording, repeatsAtOnce bool, err error) {
 }
 
 // takeShares closes the recording and returns the argument of BuildRecord, or returns nil if it is too early. A node that
-// lacks a share waits for its siblings until half a grace period before the deadline. One that is cut off from their majority
-// stores no partial record, which it would never replace by theirs.
-func (r *Recorder) takeShares(state *recording, hasSiblings, lacksMajority bool) [][]uint64 {
+// lacks a share waits for its siblings until half a grace period before the deadline. One that has lacked their majority
+// meanwhile stores no partial record, which it would never replace by theirs.
+func (r *Recorder) takeShares(state *recording, hasSiblings bool) [][]uint64 {
 	if state.nonces == nil {
 		return nil
 	}
@@ -134,7 +135,7 @@ func (r *Recorder) takeShares(state *recording, hasSiblings, lacksMajority bool)
 	if len(state.shares) == 0 || !r.isTally(round.Round) && state.padProposal != proposal {
 		return nil
 	}
-	canWait := lacksMajority || hasSiblings && r.env.GetUptime() < state.deadline-round.Measurement.Schedule.ReportGrace/2
+	canWait := state.wasCutOff || hasSiblings && r.env.GetUptime() < state.deadline-round.Measurement.Schedule.ReportGrace/2
 	taken := map[int]*protocol.AuditShare{}
 	for relayIndex, inclusion := range round.Proposal.Inclusions {
 		if inclusion != protocol.Included {

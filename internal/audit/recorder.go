@@ -44,12 +44,13 @@ type recording struct {
 	padProposal codec.Digest
 	// deadline is the uptime at which the recording ends, or 0 until the ballot or the publication.
 	deadline time.Duration
-	// nextAttempt is an uptime. Only the running attempt uses published, nonces and pollCount.
+	// nextAttempt is an uptime. Only the running attempt uses published, nonces, pollCount and wasCutOff.
 	nextAttempt            time.Duration
 	isAttempting, isClosed bool
 	published              *Round
 	nonces                 []codec.Digest
 	pollCount              int
+	wasCutOff              bool
 	lastError              error
 }
 

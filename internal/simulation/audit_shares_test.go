@@ -29,7 +29,9 @@ func TestAuditOfAWideTallySurvivesTheLossOfAnyNode(t *testing.T) {
 	}
 }
 
+// The result is due at about 16.3 s, and the partition ends in the second half of the following grace period.
 func TestTallyNodeWithoutItsSiblingsStoresNoPartialAuditRecord(t *testing.T) {
+	const duration = 10500 * time.Millisecond
 	completeCounts := runAuditSchedule(t, 0, newAuditProfile([]int{3, 1, 1}, true, func(s *simulator) {
 		s.setHorizon(1)
 		tally := s.collectors[0]
@@ -40,10 +42,10 @@ func TestTallyNodeWithoutItsSiblingsStoresNoPartialAuditRecord(t *testing.T) {
 			late.addInterval(unavailable, s.now, s.now+5*time.Second)
 		})
 		s.runAt(s.schedule.RoundDuration+3500*time.Millisecond, func() {
-			s.addPartition(2*s.schedule.ReportGrace, func(caller, callee *host, _ bool) bool {
+			s.addPartition(duration, func(caller, callee *host, _ bool) bool {
 				return caller.collector == tally && callee.collector == tally && (caller == tally.nodes[2]) != (callee == tally.nodes[2])
 			})
-			tally.nodes[2].addInterval(unavailable, s.now, s.now+2*s.schedule.ReportGrace)
+			tally.nodes[2].addInterval(unavailable, s.now, s.now+duration)
 		})
 		s.runFaultStep(s.schedule.RoundDuration+3*s.schedule.ReportGrace-s.now, func() {})
 	}))
