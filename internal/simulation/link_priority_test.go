@@ -2,10 +2,13 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
@@ -124,4 +127,34 @@ func TestLinksThatSlowAtARoundsEndCarryItsClosing(t *testing.T) {
 	}
 	assert.RequireNoError(t, checkClosing(26_000))
 	knownissue.ExpectFailure(t, "slow-links-delay-results", checkClosing(7000), "36 confirmed reports and no result")
+}
+
+// The node joins its rounds only once it has their parts.
+func TestWipedNodeOnASlowLinkFetchesEachPartOnce(t *testing.T) {
+	copyCounts := map[codec.Digest]int{}
+	_, err := runFirstRound(t, []int{1, 3, 1}, func(s *simulator) {
+		wiped := s.collectors[1].nodes[2]
+		s.runAt(time.Second, func() {
+			s.limitRate(wiped, 20_000)
+			s.liftLimitsAfterResult()
+			wiped.wipeDisk(time.Second)
+			s.callHooks = append(s.callHooks, func(c *call, response protocol.Message) (isDone bool) {
+				if answer, isAnswer := response.(*protocol.ReplicaResponse); isAnswer && c.caller.host == wiped && convertTick(c.request.(*protocol.ReplicaRequest).Times.ID) == 0 {
+					for _, part := range answer.Parts {
+						copyCounts[part.Header.ComputeDigest()]++
+					}
+				}
+				return s.now > s.schedule.RoundDuration-time.Second
+			})
+		})
+	})
+	assert.RequireNoError(t, err)
+	if len(copyCounts) == 0 {
+		t.Fatal("the wiped node has fetched no part")
+	}
+	var violation error
+	if maxCount := slices.Max(slices.Collect(maps.Values(copyCounts))); maxCount > 1 {
+		violation = fmt.Errorf("the wiped node has fetched %d copies of a part before its join", maxCount)
+	}
+	knownissue.ExpectFailure(t, "slow-links-delay-results", violation, "copies of a part")
 }

@@ -8,6 +8,8 @@
 
 **Fix.** While a later round closes, at most two old results are in transfer, from different peers. A fetch without progress for 0.7 s does not count, so the slow peer that ruled out a single fetch still delays nothing.
 
+In one run of that seed the join then took 9.5 s, and in two others it passed the check. [Other causes remain](slow-links-delay-results.md).
+
 **Cost.** Two peers with slow links can both hold a transfer, and then slow the history until the closing ends.
 
 **Test.** `TestHistoryLeavesOneFetchSlotPerPeerAndMostOfTheLinkWhileALaterRoundCloses` fails without the limit. It has the three cases of the test that it replaces, whose fetches now stall instead of being counted at the first answer.

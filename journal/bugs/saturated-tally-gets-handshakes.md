@@ -37,3 +37,4 @@ So the throughput no longer falls to zero, but a round can still be lost that th
 
 **Tests.** `TestSaturatedTallyGetsNoRepeatedHandshakes`, `TestEarlierSlowProbesDoNotDelayTheReplacementOfAConnection`, `TestServerAcceptsNoConnectionThatItHasNoCPUTimeFor` and `TestTallyThatAnnouncesItsDelayGetsNoFurtherHandshakes`.
 The first allows a dial of each node and two closed connections. Its strict forms are expected to fail: `TestSaturatedTallyGetsNoFurtherHandshakes`, which contradicts `TestReportFailsOver` unless the node announces its delay, and `TestSaturatedTallyLosesAtMostOneConnectionPerRelay`.
+Another model planted a silence timeout without a backoff, which the first and the last test catch, and a probe timeout of 0.1 s, which the strict test of dials and two others catch.
