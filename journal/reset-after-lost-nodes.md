@@ -37,7 +37,7 @@ By induction, each slot that has stored a withdrawal has it or a later reset. No
 
 - After a restore of a collector of three nodes, the first `node replace` drops what the operator has repeated. The runbook repeats decisions last.
 - After each reset, a collector that follows rosters needs one `approve`, and the network keeps its roster until then.
-- A restore cannot take over the IDs of a collector that does not answer. Its own ID [stands in for them](bugs/returning-collector-causes-second-reset.md), unless they follow a reset that the backup lacks.
+- A restore cannot take over the IDs of a collector that does not answer. Its own ID [stands in for them](bugs/returning-collector-causes-second-reset.md), unless one is later than all that it has read.
 - A node that has not reached every other collector since its start keeps the network on the files in use. A successor without every endorsement waits for it.
 - An image drops what is pending even if the lost command was no withdrawal.
 - A command waits up to 3 s longer beside a silent collector. Each adds 9 bytes to a record for good, and each reset about 60.

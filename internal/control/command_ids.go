@@ -33,8 +33,6 @@ const (
 	maxStoredIDCount   = 32
 	// An ID has hashBitCount low bits, which are 0 only in that of a reset.
 	hashBitCount = 40
-	// resetCountStep is what a reset adds to the count in the high bits. It exceeds the number of commands that a backup can lack.
-	resetCountStep = 1024
 )
 
 // AppendID returns the ascending ids with one more. Its high bits count, so that it follows every ID that its node knows. Its low bits
@@ -48,10 +46,11 @@ func findHighestCount(ids []int64) int64 {
 	return slices.Max(append([]int64{0}, ids...)) >> hashBitCount
 }
 
-// appendResetID returns the union of ids and lost, and then an ID that stands in for every lower one, known or not.
+// appendResetID returns the union of ids and lost, and then an ID that stands in for every lower one, known or not. It is below
+// that of the next command at a node that has ids or lost, since a restored copy can wait while the original runs on.
 func appendResetID(ids, lost []int64) []int64 {
 	ids = joinIDs(ids, lost)
-	return append(ids, (findHighestCount(ids)+resetCountStep)<<hashBitCount)
+	return append(ids, (findHighestCount(ids)+1)<<hashBitCount)
 }
 
 // coversID reports whether ids has value, or a reset that has followed its command.

@@ -1,15 +1,18 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestNodeThatStartsLongBeforeAnotherCollectorStillOffersItsPendingFile(t *testing.T) {
@@ -142,22 +145,61 @@ func TestRestartWithoutALinkCostsNoRoundAtASwitchToLongerRounds(t *testing.T) {
 	}
 }
 
-// No other collector answers the restore. The ID that they store is ahead of those of the commands that follow it.
-func TestApprovalAfterARestoreOutlivesTheReturnOfAnotherCollector(t *testing.T) {
+// restoreBesideSilentKeeper runs two commands at a keeper, of which the tally misses the first. The keeper is then restored while the other
+// one is down, and approves a file. It reports whether that is still pending after the other keeper's return.
+func restoreBesideSilentKeeper(t *testing.T, hearsSecondCommand bool) (isPending bool) {
 	runProcedure(t, 0, func(o *operator) {
 		o.waitForPublication()
 		o.hasFaults = true
 		h := o.collectors[1].nodes[0]
 		backup, files := h.takeBackup(), h.files
-		for _, index := range []int{4, 0, 4} {
-			o.requireSuccess(o.approveFile(h.collector, o.files[index]))
+		o.collectors[0].nodes[0].stop(10*time.Second, false)
+		o.requireSuccess(o.approveFile(h.collector, o.files[4]))
+		if hearsSecondCommand {
+			h.stop(time.Minute, false)
+			o.Sleep(12 * time.Second)
 		}
-		o.restoreNodes(backup, files, 10*time.Second, h)
+		o.requireSuccess(o.approveFile(h.collector, o.files[0]))
+		o.collectors[2].nodes[0].stop(2*time.Minute, false)
+		o.revertNodes(backup, files, time.Minute, h)
+		o.Sleep(12 * time.Second)
+		reset, err := h.openControlNode(o.Runtime).ReadSiblingsForRestore()
+		o.requireSuccess(errors.Join(err, applyReset(reset)))
 		o.requireSuccess(o.approveFile(h.collector, o.files[2]))
-		if o.Sleep(20 * time.Second); !slices.Contains(h.files.approvals[approval.Measurement].ListSignable(), o.files[2].digest) {
-			t.Error("a second reset has dropped the approval")
-		}
+		o.Sleep(2 * time.Minute)
+		isPending = slices.Contains(h.files.approvals[approval.Measurement].ListSignable(), o.files[2].digest)
 	})
+	return isPending
+}
+
+func TestApprovalAfterARestoreOutlivesTheReturnOfAnotherCollector(t *testing.T) {
+	if !restoreBesideSilentKeeper(t, true) {
+		t.Error("a second reset has dropped the approval")
+	}
+}
+
+func TestApprovalAfterARestoreOutlivesTheReturnOfTheOnlyCollectorWithTheLatestID(t *testing.T) {
+	var violation error
+	if !restoreBesideSilentKeeper(t, false) {
+		violation = errors.New("a second reset has dropped the approval")
+	}
+	knownissue.ExpectFailure(t, "returning-collector-causes-second-reset", violation, "has dropped the approval")
+}
+
+// The image is a directory that was restored in advance, and has the approval too.
+func TestStandbyCopyUndoesNoLaterWithdrawal(t *testing.T) {
+	err := runImageScenario(t, imageScenario{"standby", func(o *operator, c *collector, _, _ func()) bool {
+		h := c.nodes[0]
+		standby := o.addNode(c, 0, new(node.Settings))
+		standby.files, standby.downUntil, c.hosts = h.files, never, c.hosts[:len(c.hosts)-1]
+		n, file := standby.openControlNode(offlineRuntime{control.NewOfflineRuntime(), h}), o.files[2]
+		reset, err := n.ReadSiblingsForRestore()
+		o.requireSuccess(errors.Join(err, applyReset(reset), n.Approve(file.kind, file.digest, file.text, func() error { return nil })))
+		return withdrawFileBetween(o, c, func() {}, func() {
+			o.revertToImages([]nodeImage{{h, standby.files, h.takeBackup(), o.now}}, o.schedule.RoundDuration)
+		})
+	}}, 1, 1)
+	assert.RequireNoError(t, err)
 }
 
 func TestResetStandsInForNoLaterWithdrawal(t *testing.T) {

@@ -1,4 +1,4 @@
-# The return of another collector dropped what was approved after a restore
+# Open in part: the return of another collector can drop what was approved after a restore
 
 **Found by** an independent model, testing [the redesigned reset](../reset-after-lost-nodes.md).
 
@@ -6,10 +6,10 @@
 
 **Cause.** Only that collector had the ID of some lost command, so the first reset could not take it over.
 
-**Fix.** A reset has an ID of its own, whose count is 1,024 above every known one, and it stands in for all lower IDs. Later commands count on from there, so an image still misses them. The other collectors store a reset's ID too, so an image from before it resets again.
+**Fix.** A reset has an ID of its own, just above the highest that it knows, and it stands in for all lower IDs. One answering collector with the latest command thus suffices. The other collectors store a reset's ID too, so an image from before it resets again.
 
-**Wrong guess.** That covering the IDs below the highest known one would be the most that a reset can do. That fails if no collector answers.
+**What remains.** Only the silent collector has heard of the latest command.
 
-**Cost.** The count allows 8,191 resets. A node still resets twice if its backup precedes an earlier reset of which no answering collector knows. It then has one of two branches from that backup, and only clocks could tell whether it is the later one or an image of the earlier one.
+**Failed attempt.** A reset's ID was 1,024 counts ahead, which covered that case too. Another model saw that it also covers the future: a directory that is restored in advance, and gets an approval, ignored the original's later withdrawal of that file. Only clocks tell whether the unknown command precedes the restore, so the node drops the approval in both cases.
 
-**Tests.** `TestApprovalAfterARestoreOutlivesTheReturnOfAnotherCollector`, and `TestResetStandsInForNoLaterWithdrawal` for the other direction.
+**Tests.** `TestApprovalAfterARestoreOutlivesTheReturnOfAnotherCollector`, and for the other direction `TestStandbyCopyUndoesNoLaterWithdrawal` and `TestResetStandsInForNoLaterWithdrawal`. `TestApprovalAfterARestoreOutlivesTheReturnOfTheOnlyCollectorWithTheLatestID` is expected to fail.
