@@ -13,6 +13,6 @@
 
 **No proof.** The model that checked this limit accepts it only if all collectors restart. If one node does, the other collectors' uptimes tell the executions apart.
 
-**Next step.** The tally states since when the collectors' time has had no step, by the keepers' uptimes. That needs a new field in two messages.
+**Built, and not adopted.** With [a patch](../experiments/peer-uptimes.patch), each collector states its raw uptime in its answers to polls, and the tally passes those of two other collectors on to the relays, which compare them like the node's own. The test below then has no wrong total, and the relay's other tests and 12 simulated schedules pass. It has not run on real processes. It adds a field to three messages, and the protocol was frozen when it was built. A lying keeper could then exclude every relay, so it should also require that two collectors agree. A restart of all collectors would remain.
 
 **Test.** `TestRevertBeforeARestartOfTheTallyWithAClockThatStaysBehind`, expected to fail.
