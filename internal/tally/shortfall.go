@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -44,10 +45,11 @@ func (t *Tally) stepShortfalls(timing ledger.Timing) {
 }
 
 // listShortfalls fills in the shortfall of progress, and returns the problems for which the relays are to blame.
-// Those of a shard without a majority, or of a node that this one cannot poll, are not.
+// Those of a shard without a majority, or of a node that this one cannot poll or has yet to poll since its return, are not.
 func (t *Tally) listShortfalls(r *round, flags []relayFlags, isReportDue bool, progress *node.RoundProgress) []node.Problem {
 	problems := r.collection.checkParticipation(flags, isReportDue, progress)
-	if t.isShardUnavailable(r) || t.isViewPartial(r) {
+	hasOutdatedFlags := func(sibling ledger.PeerStatus) bool { return r.progress.mayBeJoining(r.collection.round, sibling) }
+	if t.isShardUnavailable(r) || t.isViewPartial(r) || slices.ContainsFunc(t.listSiblings(), hasOutdatedFlags) {
 		return nil
 	}
 	return problems

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -23,4 +25,24 @@ func TestPollTellsAKeeperOfTooFewReports(t *testing.T) {
 	if text := pollShortfall(); text != "" {
 		t.Errorf("shortfall is %q after all reports, expected none", text)
 	}
+}
+
+// Node 0 reaches its siblings again, but has yet to ask them for their relays.
+func TestReturningNodeReportsNoShortfallFromOutdatedFlags(t *testing.T) {
+	c := newCluster(t, 3)
+	c.describeRound()
+	c.enrollRelays()
+	c.advanceTo(roundID.Time())
+	c.nodes[0].isPeerUnreachable = func(peer network.Collector) bool { return peer.PublicKey == c.round.Network.Tally.PublicKey }
+	c.advanceBy(40 * time.Second)
+	for index := range c.contributions {
+		c.getRoundStatus(2, index)
+	}
+	c.nodes[0].isPeerUnreachable = nil
+	c.nodes[0].isCallPending = func(request protocol.Message) bool {
+		_, isProgress := request.(*protocol.ProgressRequest)
+		return isProgress
+	}
+	c.advanceBy(3 * time.Second)
+	requireProblem(t, c.nodes[0].tally.GetHealth(), node.TooFewRelays, "")
 }
