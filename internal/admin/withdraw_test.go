@@ -340,3 +340,19 @@ func TestRestoredKeeperInstallsAFileWithoutItsEndorsementBeforeItsNodesAreReplac
 		k.expectPending(false, k.nodes[0])
 	}
 }
+
+// The keeper has yet to fetch the committed successor, and needs its endorsement to accept a move of its own nodes.
+func TestKeeperDoesNotReplaceItsEndorsementOfACommittedSuccessor(t *testing.T) {
+	s := newSuccession(t)
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
+	otherPath := filepath.Join(t.TempDir(), "other.toml")
+	proposal := Proposal{Entries: []config.Entry{newKeeperEntry("keeper-d", 4)}, RoundsAhead: MinRoundsAhead}
+	assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperA, otherPath, proposal))
+	assert.RequireNoError(t, s.endorse(s.tally))
+	assert.ExpectError(t, EndorseSuccessor(t.Context(), io.Discard, s.keeperA, otherPath), "the tally has endorsed")
+	files, err := openNode(s.keeperA).LoadNetwork()
+	assert.RequireNoError(t, err)
+	if !files.Decision.Endorsed.IsSameProposal(s.loadGenerations(s.path).GetLatest()) {
+		t.Error("the keeper has forgotten that it has endorsed the committed successor")
+	}
+}

@@ -63,11 +63,32 @@ func (n *Node) storeEndorsement(view networkView, generations network.Generation
 		}
 	} else if generations.IsCommitted(len(base)) {
 		return errors.New("the file has the tally's endorsement but lacks this keeper's: use the tally's file")
+	} else if err := n.withdrawOtherEndorsement(&view, decision); err != nil {
+		return err
 	}
 	if err := store(&view, decision); err != nil {
 		return err
 	}
 	return cmp.Or(publish(generations), n.waitForDecision(view, isReplacement))
+}
+
+// withdrawOtherEndorsement withdraws a keeper's endorsement of another successor of next.Generations, and updates view. The tally
+// may be committing that one, and the keeper could then no longer fetch a move of its own nodes.
+func (n *Node) withdrawOtherEndorsement(view *networkView, next succession.Decision) error {
+	previous, base := view.Decision, next.Generations
+	if !previous.ExtendsGenerations(base) || previous.Endorsed.IsSameProposal(next.Endorsed) {
+		return nil
+	}
+	progress, err := n.readProgress(*view, base)
+	if isOpen := succession.CheckStart(previous.Endorsed, progress.Descriptor) == nil; err != nil || !isOpen {
+		return err
+	}
+	previous.Generations = base
+	if err := n.withdrawEndorsement(*view, previous); err != nil {
+		return fmt.Errorf("withdraw the endorsement of the successor at %s: %w", previous.Endorsed.FormatStart(), err)
+	}
+	*view, err = n.readNetwork()
+	return err
 }
 
 func (n *Node) checkSuccessor(view networkView, base network.Generations, successor *network.Generation) error {
