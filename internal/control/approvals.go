@@ -279,6 +279,7 @@ func (r *Replicator) recordUsage(kind approval.Kind) error {
 	if err != nil || !r.Ledger.HasHistoryAfter(recorded.Round) {
 		return err
 	}
+	hasNewResult := r.Ledger.HasResultSinceStart()
 	usage := r.Ledger.GetUsage(kind)
 	if !usage.IsSigned {
 		return nil
@@ -300,6 +301,9 @@ func (r *Replicator) recordUsage(kind approval.Kind) error {
 	return r.updateApprovals(kind, texts, func(approvals *Approvals) {
 		approvals.OpenRoundDigests = openRoundDigests
 		approvals.Log = approvals.Log.Advance(approvals.InUse, usage.Version)
+		if hasNewResult {
+			approvals.Log = approvals.Log.WithdrawDroppedReplacements(usage.Version)
+		}
 		if approvals.InUse != usage.Version || approvals.Witness == nil {
 			approvals.InUse = usage.Version
 			approvals.Witness = &usage.Witness.Signed

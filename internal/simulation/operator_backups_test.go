@@ -319,3 +319,63 @@ func TestRestoreOfEveryCollectorWithAPendingApprovalWaitsForAPerson(t *testing.T
 		})
 	}
 }
+
+// backUpNode returns the function that restores nodes from a backup of the first.
+func (o *operator) backUpNode(nodes ...*host) func() {
+	backup, files := nodes[0].takeBackup(), nodes[0].files
+	return func() { o.restoreNodes(backup, files, 2*o.schedule.RoundDuration, nodes...) }
+}
+
+// The third node of a keeper has been stopped since before the approval, and keeps its disk.
+func TestOneStaleNodeDoesNotConfirmTheFileInUseAfterARestore(t *testing.T) {
+	procedure := func(o *operator) {
+		o.waitForPublication()
+		o.hasFaults = true
+		stale := o.collectors[1].nodes[2]
+		stale.stop(12*o.schedule.RoundDuration, false)
+		var restores []func()
+		for _, c := range o.collectors {
+			for o.approveFile(c, o.files[2]) != nil {
+				o.Sleep(time.Second)
+			}
+			restores = append(restores, o.backUpNode(c.nodes[:min(len(c.nodes), 2)]...))
+		}
+		o.waitForPublication()
+		o.Sleep(stale.downUntil - o.schedule.RoundDuration - o.now)
+		for _, restore := range restores {
+			restore()
+		}
+		restoredAt := o.now
+		o.Sleep(5 * o.schedule.RoundDuration)
+		if latest := convertTick(o.collectors[0].nodes[0].process.ledger.GetProgress().Descriptor); latest > restoredAt {
+			t.Errorf("the round at %s is described, expected none after the restore at %s", latest, restoredAt)
+		}
+	}
+	s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{
+		name: "stale node", layout: newSmallLayout(1, network.ReplicaCount, 1), plan: func(s *simulator) { s.createOperators().startProcedure(time.Second, procedure) },
+	}})
+	if s.violation != "" {
+		t.Error(s.violation)
+	}
+}
+
+func TestApprovalThatWasDroppedBeforeTheBackupsStopsNoRound(t *testing.T) {
+	runProcedure(t, 0, func(o *operator) {
+		o.waitForPublication()
+		o.hasFaults = true
+		o.requireSuccess(o.approveFile(o.collectors[1], o.files[2]))
+		o.backUpNode(o.collectors[1].nodes...)()
+		o.Sleep(8 * o.schedule.RoundDuration)
+		var restores []func()
+		for _, c := range o.collectors {
+			restores = append(restores, o.backUpNode(c.nodes...))
+		}
+		for _, restore := range restores {
+			restore()
+		}
+		restoredAt := o.now
+		if o.Sleep(8 * o.schedule.RoundDuration); convertTick(o.latestPublished) < restoredAt {
+			t.Error("no round is published after the restore of every collector")
+		}
+	})
+}
