@@ -35,3 +35,11 @@ func TestBackupOfANewCollectorFailsDuringItsCatchUp(t *testing.T) {
 	}()
 	assert.ExpectError(t, Create(cfg, t.TempDir()+"/backup.tar.gz"), "catching up: Unknown period. Wait. Keep the file, and back up again once kalcount status")
 }
+
+func TestBackupIsNotWrittenAmongTheApprovedFiles(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	assert.RequireNoError(t, os.MkdirAll(cfg.ApprovedDirectory, 0o755))
+	assert.ExpectError(t, Create(cfg, cfg.ApprovedDirectory+"/backup.tar.gz"), "is in approved_directory")
+	_, err := installed.LoadSettings(cfg)
+	assert.RequireNoError(t, err)
+}

@@ -3,6 +3,7 @@ package commandline
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -12,10 +13,18 @@ import (
 type singleValue struct {
 	pflag.Value
 	isSet bool
+	// placeholder is the name of the value in the help.
+	placeholder string
 }
 
-// Set refuses text if it changes a value that the command line has already set.
+// locationPlaceholders name a path or an address. An empty one stems from an unset variable, and would select the default.
+var locationPlaceholders = []string{"FILE", "DIR", "HOST:PORT"}
+
+// Set refuses text if it is an empty location, or changes a value that the command line has already set.
 func (v *singleValue) Set(text string) error {
+	if text == "" && slices.Contains(locationPlaceholders, v.placeholder) {
+		return fmt.Errorf("the value is empty, expected a %s", v.placeholder)
+	}
 	previous := v.String()
 	if err := v.Value.Set(text); err != nil {
 		return err
@@ -32,7 +41,8 @@ func (v *singleValue) Set(text string) error {
 func RefuseRepeatedFlags(command *cobra.Command) {
 	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
 		if _, isList := flag.Value.(pflag.SliceValue); !isList {
-			flag.Value = &singleValue{Value: flag.Value}
+			placeholder, _ := pflag.UnquoteUsage(flag)
+			flag.Value = &singleValue{Value: flag.Value, placeholder: placeholder}
 		}
 	})
 	for _, subcommand := range command.Commands() {
