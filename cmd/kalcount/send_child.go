@@ -167,9 +167,21 @@ func (c *childProcess) reapChildren(supervisorID int) {
 // forwardSignals avoids a second copy of a signal, which many daemons take for an order to quit at once.
 func (c *childProcess) forwardSignals(witness signalWitness) {
 	defer witness.socket.Close()
-	for received := range c.signals {
-		if number := received.(syscall.Signal); !witness.takeSignal(number) || !c.sendRequest(number|witnessedFlag) {
-			c.sendSignal(number)
+	for {
+		var expiry <-chan time.Time
+		if witness.socket != nil {
+			expiry = time.After(signalExpiryInterval)
+		}
+		select {
+		case <-expiry:
+			witness.sendRequest(expiryRequest)
+		case received, isOpen := <-c.signals:
+			if !isOpen {
+				return
+			}
+			if number := received.(syscall.Signal); !witness.takeSignal(number) || !c.sendRequest(number|witnessedFlag) {
+				c.sendSignal(number)
+			}
 		}
 	}
 }

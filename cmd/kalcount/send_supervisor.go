@@ -162,7 +162,7 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 		return s.reports.Encode(childReport{StartError: err.Error()})
 	}
 	os.Stdout.Close()
-	ownSignals := startSignalRecorder()
+	ownSignals := startSignalRecorder(maxSupervisorSignals)
 	s.sendReport(childReport{Kind: commandStarted, ProcessID: s.commandID})
 	go func(commandID int) {
 		// A ticker would let two scans follow each other without the interval.

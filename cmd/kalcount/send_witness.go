@@ -15,19 +15,29 @@ import (
 // does not show a signal's sender, so a third process in the group, the witness, says whether it has got the signal too.
 // See journal/bugs/foreground-send-drops-sigint.md.
 
+const (
+	// expiryRequest makes the witness forget the signals that it had at the previous one, and has no answer. send writes one at each
+	// signalExpiryInterval, so a pause of send expires nothing.
+	expiryRequest        syscall.Signal = 255
+	signalExpiryInterval                = time.Second
+	// maxSupervisorSignals keeps the supervisor's signals from merging, so that it has one for each that the witness reports.
+	maxSupervisorSignals = 16
+)
+
 // signalRecorder has the forwardedSignals that this process has got.
 type signalRecorder map[os.Signal]chan os.Signal
 
-func startSignalRecorder() signalRecorder {
+// startSignalRecorder keeps up to maxCount signals of each number.
+func startSignalRecorder(maxCount int) signalRecorder {
 	recorder := signalRecorder{}
 	for _, number := range forwardedSignals {
-		recorder[number] = make(chan os.Signal, 1)
+		recorder[number] = make(chan os.Signal, maxCount)
 		signal.Notify(recorder[number], number)
 	}
 	return recorder
 }
 
-// takeSignal reports whether the process has got the signal since the last call for it.
+// takeSignal removes a signal that the process has got before the call, and reports whether there was one.
 func (r signalRecorder) takeSignal(number syscall.Signal) bool {
 	flushSignals()
 	select {
@@ -40,10 +50,19 @@ func (r signalRecorder) takeSignal(number syscall.Signal) bool {
 
 // runWitness answers each signal number on standard input with takeSignal, until send has ended.
 func runWitness() {
-	recorder := startSignalRecorder()
+	recorder, isOld := startSignalRecorder(1), map[os.Signal]bool{}
 	for number := range readSignals(os.Stdin) {
+		if number == expiryRequest {
+			for recorded, signals := range recorder {
+				if isOld[recorded] {
+					<-signals
+				}
+				isOld[recorded] = len(signals) > 0
+			}
+			continue
+		}
 		answer := []byte{0}
-		if recorder.takeSignal(number) {
+		if delete(isOld, number); recorder.takeSignal(number) {
 			answer[0] = 1
 		}
 		_, _ = os.Stdin.Write(answer) // The next read notices the end of send.
@@ -73,16 +92,18 @@ func startWitness() (witness signalWitness) {
 
 // takeSignal is that of the witness's signalRecorder.
 func (w signalWitness) takeSignal(number syscall.Signal) bool {
-	message := []byte{byte(number)}
-	err := w.socket.SetDeadline(time.Now().Add(sendShutdownTimeout))
-	if err == nil {
-		_, err = w.socket.Write(message)
-	}
-	if err == nil {
-		_, err = io.ReadFull(w.socket, message)
-	}
-	if err != nil {
+	answer := []byte{0}
+	w.sendRequest(number)
+	if _, err := io.ReadFull(w.socket, answer); err != nil {
 		w.socket.Close()
 	}
-	return err == nil && message[0] != 0
+	return answer[0] != 0
+}
+
+// sendRequest also sets the deadline of the answer.
+func (w signalWitness) sendRequest(request syscall.Signal) {
+	_ = w.socket.SetDeadline(time.Now().Add(sendShutdownTimeout)) // The write fails too.
+	if _, err := w.socket.Write([]byte{byte(request)}); err != nil {
+		w.socket.Close()
+	}
 }

@@ -61,7 +61,7 @@ func TestCtrlCReachesTheDaemonOnce(t *testing.T) {
 }
 
 // startForegroundDaemon returns once send forwards signals. Its daemon prints "handled" at each signal of the given number.
-func startForegroundDaemon(t *testing.T, number syscall.Signal) *process {
+func startForegroundDaemon(t *testing.T, number syscall.Signal) (*process, *streamtest.Relay) {
 	const traps = `trap 'echo handled >&2' %d; trap 'echo answered >&2' USR1; trap 'exit 0' USR2; `
 	daemon := fmt.Sprintf(traps+`echo $PPID ready >&2; while :; do sleep 0.05; done`, number)
 	relay := startRelay(t)
@@ -69,7 +69,7 @@ func startForegroundDaemon(t *testing.T, number syscall.Signal) *process {
 	send.attachTerminal()
 	send.startProcess().waitForOutput("ready")
 	relay.WaitUntil(isForwarding)
-	return send
+	return send, relay
 }
 
 // isForwarding holds once send has started its command, and passes signals on.
@@ -94,7 +94,7 @@ func TestEachSignalReachesTheDaemonOnceInATerminalsForeground(t *testing.T) {
 	for _, number := range []syscall.Signal{syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGHUP} {
 		t.Run(number.String(), func(t *testing.T) {
 			t.Parallel()
-			send := startForegroundDaemon(t, number)
+			send, _ := startForegroundDaemon(t, number)
 			sendID := send.command.Process.Pid
 			// The third entry has every kalcount process, as for pkill. Each entry must leave no state that changes the next.
 			steps := [][]int{{sendID}, {-sendID}, append(send.listChildren(), sendID), {-sendID}, {sendID}}
@@ -122,15 +122,49 @@ func TestEachSignalReachesTheDaemonOnceInATerminalsForeground(t *testing.T) {
 	}
 }
 
-func TestSignalReachesTheDaemonAfterTheKillOfTheWitness(t *testing.T) {
-	t.Parallel()
-	send := startForegroundDaemon(t, syscall.SIGINT)
-	witnessIDs := slices.DeleteFunc(send.listChildren(), func(processID int) bool { return processID == send.findSupervisor() })
+func (p *process) findWitness() (processID int) {
+	witnessIDs := slices.DeleteFunc(p.listChildren(), func(processID int) bool { return processID == p.findSupervisor() })
 	if len(witnessIDs) != 1 {
-		t.Fatalf("send has the children %v beside its supervisor, expected one", witnessIDs)
+		p.Fatalf("send has the children %v beside its supervisor, expected one", witnessIDs)
 	}
-	assert.RequireNoError(t, syscall.Kill(witnessIDs[0], syscall.SIGKILL))
-	send.sendSignal(syscall.SIGINT).waitForOutput("handled").sendSignal(syscall.SIGUSR2).expectExit(0)
+	return witnessIDs[0]
+}
+
+func TestEarlierSignalToTheWitnessHidesNoneToSend(t *testing.T) {
+	t.Parallel()
+	for _, number := range []syscall.Signal{syscall.SIGKILL, syscall.SIGINT} {
+		t.Run(number.String(), func(t *testing.T) {
+			t.Parallel()
+			send, relay := startForegroundDaemon(t, syscall.SIGINT)
+			assert.RequireNoError(t, syscall.Kill(send.findWitness(), number))
+			// Like the heartbeats, the expiry goes by the time in which send runs.
+			initialCount := len(relay.GetRecord().Heartbeats)
+			relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Heartbeats) > initialCount+6 })
+			send.sendSignal(syscall.SIGINT).waitForOutput("handled").sendSignal(syscall.SIGUSR2).expectExit(0)
+		})
+	}
+}
+
+// A loop over all kalcount processes can reach the witness only after send has asked it, which leaves that signal for the next question.
+func TestRepeatedSignalsToEachProcessReachTheDaemon(t *testing.T) {
+	t.Parallel()
+	send, _ := startForegroundDaemon(t, syscall.SIGHUP)
+	sendID, supervisorID, witnessID := send.command.Process.Pid, send.findSupervisor(), send.findWitness()
+	for index, processIDs := range [][]int{{sendID}, {supervisorID, witnessID, supervisorID, sendID}, {witnessID, sendID}} {
+		for _, processID := range processIDs {
+			assert.RequireNoError(t, syscall.Kill(processID, syscall.SIGHUP))
+			assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "the signal's delivery", func() bool {
+				status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
+				return err == nil && strings.Contains(string(status), "ShdPnd:\t0000000000000000")
+			}))
+			// The runtime also merges a signal with one that is still in its queue.
+			time.Sleep(300 * time.Millisecond)
+		}
+		assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "the daemon's trap", func() bool {
+			return strings.Count(send.readOutput(), "handled") > index
+		}))
+	}
+	send.sendSignal(syscall.SIGUSR2).expectExit(0)
 }
 
 func TestExitStatus0CoversNoWriterThatStaysInTheBackground(t *testing.T) {
