@@ -62,7 +62,8 @@ func watchPendingSignals(stopSignals []os.Signal) (hasSignal func() bool) {
 // flushSignals returns once each of forwardedSignals that the process has got is in its channels. It sends the process a signal with a
 // higher number, which the kernel delivers after those. It then signals each thread, which may be suspended within a handler.
 func flushSignals() {
-	const markerSignal = syscall.SIGWINCH
+	// Go's runtime unblocks this signal in each thread, whatever mask the process has inherited.
+	const markerSignal = syscall.SIGCHLD
 	markers := make(chan os.Signal, 1)
 	signal.Notify(markers, markerSignal)
 	defer signal.Stop(markers)
@@ -71,7 +72,7 @@ func flushSignals() {
 	waitForMarker := func() {
 		select {
 		case <-markers:
-		case <-ctx.Done(): // The caller has blocked that signal, or the thread has ended.
+		case <-ctx.Done(): // The thread may have ended.
 		}
 	}
 	_ = syscall.Kill(os.Getpid(), markerSignal) // A process may signal itself.

@@ -20,7 +20,7 @@ func TestPendingSignalOfASuspendedThreadIsNoticed(t *testing.T) {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		var blocked, previous unix.Sigset_t
-		blocked.Val[0] = 1<<(syscall.SIGUSR2-1) | 1<<(syscall.SIGWINCH-1)
+		blocked.Val[0] = 1<<(syscall.SIGUSR2-1) | 1<<(syscall.SIGCHLD-1)
 		_ = unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, &previous) // The arguments are valid.
 		isPending <- syscall.Tgkill(os.Getpid(), syscall.Gettid(), syscall.SIGUSR2)
 		select {

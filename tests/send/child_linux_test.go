@@ -167,6 +167,25 @@ func TestRepeatedSignalsToEachProcessReachTheDaemon(t *testing.T) {
 	send.sendSignal(syscall.SIGUSR2).expectExit(0)
 }
 
+// A marker signal that stays pending makes its sender wait for the timeout, which delays the heartbeats.
+func TestInheritedSignalMaskLeavesNoMarkerPending(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	send := prepareSend(t, relay, "--continuous", "--", "sh", "-c", "echo $PPID ready >&2; exec cat")
+	send.attachTerminal()
+	send.prependShell(`set -- env --block-signal "$@"`).startProcess().waitForOutput("ready")
+	relay.WaitUntil(isForwarding)
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", send.findWitness()))
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "no thread of the witness has a pending signal", func() bool {
+		return len(paths) > 0 && !slices.ContainsFunc(paths, func(path string) bool {
+			status, err := os.ReadFile(path)
+			return err == nil && !strings.Contains(string(status), "SigPnd:\t0000000000000000")
+		})
+	}))
+	send.endInput().expectExit(0)
+}
+
 func TestExitStatus0CoversNoWriterThatStaysInTheBackground(t *testing.T) {
 	t.Parallel()
 	// cat keeps the output open until the test ends.
