@@ -7,6 +7,7 @@ import (
 	"github.com/kalvane/kalcount/internal/grant"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -106,12 +107,13 @@ func awaitsConsent(request *protocol.StatusRequest, status *protocol.Status) boo
 func (t *Tally) stepDownloads(alarm *node.Alarm, timing ledger.Timing) {
 	downloads := t.announcer.downloads
 	isQueueLong := downloads.ComputeExtraTimeout() > progressDelay
-	isPaused := t.priority.hasSlowClosing || slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool {
+	precedesClosing := func(c *collection) bool { return t.pollDownloadPriority(c, alarm) }
+	yieldsToClosing := t.priority.hasSlowClosing && !slices.ContainsFunc(*t.collections.Load(), precedesClosing)
+	isPaused := yieldsToClosing || slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool {
 		// A round whose commits keep failing needs no link.
 		isDelayingReports := c.isAdvancing(alarm.Now) && !alarm.PollElapsed(c.getLastDelay(), timing.SyncInterval+maxPromptWait)
 		return isDelayingReports || isQueueLong && c.pollClosingPeriod(alarm)
 	})
-	isPaused = isPaused && !slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool { return t.pollDownloadPriority(c, alarm) })
 	t.announcer.areDownloadsPaused = isPaused
 	downloads.SetPaused(protocol.UploadClass{}, isPaused)
 	downloads.Step(alarm)
@@ -122,10 +124,14 @@ func (t *Tally) stepDownloads(alarm *node.Alarm, timing ledger.Timing) {
 	t.extraTimeout.Store(int64(extraTimeout))
 }
 
-// pollDownloadPriority reports whether the round of c is about to start, and its descriptors are too few to delay an earlier round
-// for long. A relay that gets the descriptor after the start is excluded.
+// pollDownloadPriority reports whether the round of c is about to start, and its downloads are too small to delay an earlier round's
+// closing for long. A relay that gets the descriptor after the start is excluded.
 func (t *Tally) pollDownloadPriority(c *collection, alarm *node.Alarm) bool {
-	return len(c.round.Signed.Body)*t.countOwnRelays(c) <= maxUnpacedSize &&
+	size := len(c.round.Signed.Body)
+	for _, table := range c.round.Measurement.ListDetachedTables(measurement.AllRoles) {
+		size += table.Size
+	}
+	return size*t.countOwnRelays(c) <= maxUnpacedSize &&
 		!pollYieldTime(alarm, c.round.ID, c.round.Measurement.Schedule) && alarm.Now.Before(c.round.ID.Time())
 }
 
