@@ -37,9 +37,9 @@ By induction, each slot that has stored a withdrawal has it or a later reset. No
 
 - After a restore of a collector of three nodes, the first `node replace` drops what the operator has repeated. The runbook repeats decisions last.
 - After each reset, a collector that follows rosters needs one `approve`, and the network keeps its roster until then.
-- A restore cannot take over the IDs of a collector that does not answer. Its own ID [stands in for them](bugs/returning-collector-causes-second-reset.md), unless one is later than all that it has read.
+- A restore cannot take over the IDs of a collector that does not answer. If only that one has an ID, the node [resets again](bugs/returning-collector-causes-second-reset.md) at its return.
 - A node that has not reached every other collector since its start keeps the network on the files in use. A successor without every endorsement waits for it.
 - An image drops what is pending even if the lost command was no withdrawal.
-- A command waits up to 3 s longer beside a silent collector. Each adds 9 bytes to a record for good, and each reset about 60.
+- A command waits up to 3 s longer beside a silent collector. Each adds 9 bytes to a record for good, and each reset about 30.
 
 **What remains.** An image undoes a withdrawal [of which no honest collector has heard](bugs/disk-image-undoes-withdrawal.md). Before a collector's first round, a reset keeps its first file, and `node add` performs none, because the nodes that its entry lists are yet to be created.

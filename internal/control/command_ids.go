@@ -31,31 +31,15 @@ const (
 	// commandIDDirectory is the directory of the store with the IDs of each other collector, of which maxStoredIDCount are kept.
 	commandIDDirectory = "command-ids"
 	maxStoredIDCount   = 32
-	// An ID has hashBitCount low bits, which are 0 only in that of a reset.
-	hashBitCount = 40
 )
 
 // AppendID returns the ascending ids with one more. Its high bits count, so that it follows every ID that its node knows. Its low bits
 // are a hash of instant, so that a disk image does not repeat a lost ID.
 func AppendID(ids []int64, instant time.Time) []int64 {
+	const hashBitCount = 40
 	digest := codec.HashValue(instant.UnixNano())
-	return append(slices.Clip(ids), (findHighestCount(ids)+1)<<hashBitCount|int64(binary.BigEndian.Uint64(digest[:])>>(64-hashBitCount))|1)
-}
-
-func findHighestCount(ids []int64) int64 {
-	return slices.Max(append([]int64{0}, ids...)) >> hashBitCount
-}
-
-// appendResetID returns the union of ids and lost, and then an ID that stands in for every lower one, known or not. It is below
-// that of the next command at a node that has ids or lost, since a restored copy can wait while the original runs on.
-func appendResetID(ids, lost []int64) []int64 {
-	ids = joinIDs(ids, lost)
-	return append(ids, (findHighestCount(ids)+1)<<hashBitCount)
-}
-
-// coversID reports whether ids has value, or a reset that has followed its command.
-func coversID(ids []int64, value int64) bool {
-	return slices.ContainsFunc(ids, func(id int64) bool { return id == value || id > value && id%(1<<hashBitCount) == 0 })
+	count := slices.Max(append([]int64{0}, ids...))>>hashBitCount + 1
+	return append(slices.Clip(ids), count<<hashBitCount|int64(binary.BigEndian.Uint64(digest[:])>>(64-hashBitCount)))
 }
 
 // joinIDs returns the distinct elements of a and b in ascending order.
@@ -69,8 +53,6 @@ type commandIDs map[string][]int64
 func (c commandIDs) contains(id protocol.CommandID) bool {
 	return slices.Contains(c[id.Record], id.Value)
 }
-
-func (c commandIDs) covers(id protocol.CommandID) bool { return coversID(c[id.Record], id.Value) }
 
 // selectIDs returns the values of those ids that belong to record.
 func selectIDs(ids []protocol.CommandID, record string) (values []int64) {
@@ -209,7 +191,7 @@ func (n *Node) checkNetworkCommands(tally, keeper network.Collector, known []int
 	for _, response := range listResponses(askNodes[protocol.CommandIDResponse](n, tally, &protocol.CommandIDRequest{Collector: keeper.PublicKey})) {
 		stored = append(stored, response.IDs...)
 	}
-	if err == nil && slices.ContainsFunc(selectIDs(stored, networkRecord), func(value int64) bool { return !coversID(known, value) }) {
+	if err == nil && slices.ContainsFunc(selectIDs(stored, networkRecord), func(value int64) bool { return !slices.Contains(known, value) }) {
 		return fmt.Errorf("%s has lost a network command, which may have been a withdrawal: it must endorse the file again", keeper.Name)
 	}
 	return err
@@ -314,7 +296,7 @@ func (r *Replicator) updateMissingIDs() error {
 		return nil
 	}
 	known, err := r.loadCommandIDs()
-	c.missing = slices.DeleteFunc(c.missing, known.covers)
+	c.missing = slices.DeleteFunc(c.missing, known.contains)
 	r.updateCommandState()
 	return err
 }

@@ -151,7 +151,7 @@ func (r *Reset) Apply() (dropped DroppedDecisions, _ error) {
 		isNewNetwork = len(files.Generations) == 1
 		dropped.HasEndorsement, dropped.Generations = files.Decision.FindPending(final) != nil, files.Generations[len(final):]
 		files.Decision, files.Generations = files.Decision.Reset(now.UnixNano(), final), final
-		files.CommandIDs = appendResetID(files.CommandIDs, selectIDs(r.lostIDs, networkRecord))
+		files.CommandIDs = joinIDs(files.CommandIDs, selectIDs(r.lostIDs, networkRecord))
 		return nil
 	})
 	if err != nil {
@@ -171,7 +171,7 @@ func (r *Reset) Apply() (dropped DroppedDecisions, _ error) {
 			return err == nil
 		}
 		dropped.Digests[kind] = approvals.resetLog(now, approvals.findFileInUse(isNewNetwork, isValid))
-		approvals.CommandIDs = appendResetID(approvals.CommandIDs, selectIDs(r.lostIDs, string(kind)))
+		approvals.CommandIDs = joinIDs(approvals.CommandIDs, selectIDs(r.lostIDs, string(kind)))
 		if err := n.SaveApprovals(kind, approvals, nil); err != nil {
 			return dropped, err
 		}

@@ -1,15 +1,18 @@
-# Open in part: the return of another collector can drop what was approved after a restore
+# Open: the return of another collector can drop what was approved after a restore
 
 **Found by** an independent model, testing [the redesigned reset](../reset-after-lost-nodes.md).
 
-**Symptom.** A collector did not answer a restore. When it returned, the restored node reset again, and dropped the approvals since. `status` reported them as missing.
+**Symptom.** A collector does not answer a restore. When it returns, the restored node resets again, and drops the approvals since. `status` reports them as missing.
 
-**Cause.** Only that collector had the ID of some lost command, so the first reset could not take it over.
+**Cause.** Only that collector has the ID of some lost command, so the first reset could not take it over.
 
-**Fix.** A reset has an ID of its own, just above the highest that it knows, and it stands in for all lower IDs. One answering collector with the latest command thus suffices. The other collectors store a reset's ID too, so an image from before it resets again.
+**Failed attempts.** [A reset got an ID of its own](../experiments/reset-covers-lower-ids.patch), which stood in for all lower ones. Other models showed twice that it then also covers the future. A directory that was restored in advance, and got an approval, ignored the original's later withdrawal, and rounds used the withdrawn file. That is worse, so both forms were reverted.
 
-**What remains.** Only the silent collector has heard of the latest command.
+| The reset's ID | Covered a later withdrawal |
+|---|---|
+| 1,024 counts above the highest known one | After any restore |
+| One count above it | After a restore and a `node replace`, which are two resets |
 
-**Failed attempt.** A reset's ID was 1,024 counts ahead, which covered that case too. Another model saw that it also covers the future: a directory that is restored in advance, and gets an approval, ignored the original's later withdrawal of that file. Only clocks tell whether the unknown command precedes the restore, so the node drops the approval in both cases.
+**Not built.** A bound that only IDs from other collectors raise.
 
-**Tests.** `TestApprovalAfterARestoreOutlivesTheReturnOfAnotherCollector`, and for the other direction `TestStandbyCopyUndoesNoLaterWithdrawal` and `TestResetStandsInForNoLaterWithdrawal`. `TestApprovalAfterARestoreOutlivesTheReturnOfTheOnlyCollectorWithTheLatestID` is expected to fail.
+**Tests.** `TestApprovalAfterARestoreOutlivesTheReturnOfAnotherCollector` is expected to fail. `TestStandbyCopyUndoesNoLaterWithdrawal` catches the first attempt.
