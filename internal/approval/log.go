@@ -251,24 +251,6 @@ func (e Entry) mayReplace(inUse Version) bool {
 	return e.stands() && e.Base >= inUse.Number && e.Digest != inUse.Digest && (!e.IsUnconfirmed || inUse == Version{})
 }
 
-// HasDroppedReplacement reports whether a reset has dropped an approval that could replace inUse, and no command has withdrawn it.
-func (l Log) HasDroppedReplacement(inUse Version) bool {
-	return slices.ContainsFunc(l, func(entry Entry) bool { return entry.isDroppedReplacement(inUse) })
-}
-
-func (e Entry) isDroppedReplacement(inUse Version) bool {
-	return e.isDropped() && !e.IsWithdrawn && e.Base >= inUse.Number && e.Digest != inUse.Digest
-}
-
-// WithdrawDroppedReplacements returns the log of a node that knows that no lost round has replaced inUse.
-func (l Log) WithdrawDroppedReplacements(inUse Version) Log {
-	l = slices.Clone(l)
-	for index, entry := range l {
-		l[index].IsWithdrawn = entry.IsWithdrawn || entry.isDroppedReplacement(inUse)
-	}
-	return l
-}
-
 // MarkUnconfirmed returns the log with IsUnconfirmed in each approval before epoch, since Advance can make any of them pending.
 // Those that may replace inUse are dropped.
 func (l Log) MarkUnconfirmed(inUse Version, epoch int64) Log {

@@ -80,9 +80,6 @@ func (a Approvals) AddToSettings(settings *node.Settings, kind approval.Kind, fi
 		settings.Bases = map[approval.Kind]approval.Version{}
 	}
 	settings.Bases[kind] = a.InUse
-	if a.Log.HasDroppedReplacement(a.InUse) {
-		settings.DroppedKinds = append(settings.DroppedKinds, kind)
-	}
 	if a.Witness != nil {
 		settings.Witnesses = append(settings.Witnesses, *a.Witness)
 	}
@@ -279,7 +276,6 @@ func (r *Replicator) recordUsage(kind approval.Kind) error {
 	if err != nil || !r.Ledger.HasHistoryAfter(recorded.Round) {
 		return err
 	}
-	hasNewResult := r.Ledger.HasResultSinceStart()
 	usage := r.Ledger.GetUsage(kind)
 	if !usage.IsSigned {
 		return nil
@@ -301,9 +297,6 @@ func (r *Replicator) recordUsage(kind approval.Kind) error {
 	return r.updateApprovals(kind, texts, func(approvals *Approvals) {
 		approvals.OpenRoundDigests = openRoundDigests
 		approvals.Log = approvals.Log.Advance(approvals.InUse, usage.Version)
-		if hasNewResult {
-			approvals.Log = approvals.Log.WithdrawDroppedReplacements(usage.Version)
-		}
 		if approvals.InUse != usage.Version || approvals.Witness == nil {
 			approvals.InUse = usage.Version
 			approvals.Witness = &usage.Witness.Signed

@@ -246,7 +246,7 @@ func newDifference(command, format string, arguments ...any) *node.Problem {
 
 // ListProblems returns the differences from other nodes that copying has not removed, and the missing address tables and commands.
 func (r *Replicator) ListProblems() (problems []node.Problem) {
-	problems = slices.Concat(r.listMissingTables(), r.listMissingCommands(), r.listPossiblyRetiredFiles())
+	problems = append(r.listMissingTables(), r.listMissingCommands()...)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, found := range r.differences {

@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
-	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/succession"
 )
@@ -216,19 +214,4 @@ func (a Approvals) AwaitsCommand() bool {
 	return a.GetEpoch() > 0 && !slices.ContainsFunc(a.Log, func(entry approval.Entry) bool {
 		return entry.Epoch == a.GetEpoch() && (entry.CommandID != 0 || entry.IsFollowed())
 	})
-}
-
-// listPossiblyRetiredFiles says why a restored node signs no round with a file in use.
-func (r *Replicator) listPossiblyRetiredFiles() (problems []node.Problem) {
-	for _, kind := range approval.Kinds {
-		if r.Ledger.MayBeRetired(kind) && r.Ledger.HasHistoryAfter(0) {
-			problems = append(problems, node.Problem{
-				Kind: node.ApprovalMissing,
-				Description: fmt.Sprintf("The backup had a pending approval of a new %s, and no collector that answers has kept its disk, so rounds may have "+
-					"retired the file with the digest %.12s. This node does not sign it.", kind, r.Ledger.GetUsage(kind).Digest),
-				Action: "At every collector, run kalcount approve on the file that rounds should use.",
-			})
-		}
-	}
-	return problems
 }

@@ -3,12 +3,10 @@ package ledger
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/measurement"
-	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -108,43 +106,13 @@ func (l *Ledger) MaySignFiles(approvals node.Settings, id protocol.RoundID, meas
 	maySign := func(kind approval.Kind, digest codec.Digest) bool {
 		usage := l.GetUsage(kind)
 		if usage.Digest == digest && usage.IsSigned {
-			return !l.MayBeRetired(kind)
+			return true
 		}
 		// An incoming collector changes nothing by signing the file in use.
 		isCurrent := usage.Digest == digest || !approvals.AwaitsSiblings && !mayLackCommand
 		return isCurrent && (approvals.IsStillApproved == nil || approvals.IsStillApproved(kind, digest))
 	}
 	return maySign(approval.Measurement, measurementDigest) && maySign(approval.Roster, rosterDigest)
-}
-
-// MayBeRetired reports whether lost rounds may have replaced the file in use of kind by one that a restore has dropped. That
-// needs every collector to have lost most of its disks since the next descriptor was due.
-func (l *Ledger) MayBeRetired(kind approval.Kind) bool {
-	if !slices.Contains(l.env.GetSettings().DroppedKinds, kind) {
-		return false
-	}
-	usage := l.GetUsage(kind)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if usage.Witness == nil {
-		return false
-	}
-	latestStart := max(computeProgress(l.entries).Descriptor, int64(usage.Witness.ID))
-	dueTime := latestStart - int64(usage.Witness.Measurement.Schedule.EnrollWindow/2/time.Second)
-	isComplete := func(history protocol.History) bool { return history.CreatedAt != 0 && history.CreatedAt <= dueTime }
-	hasKeptDisks := func(other network.Collector) bool {
-		nodes, minCount := l.listUsableNodes(other.PublicKey)
-		return other.PublicKey != l.key && countPeers(nodes, func(p *peer) bool { return isComplete(p.fetchedAnswer.History) }) >= minCount
-	}
-	return !isComplete(l.history.History) && !slices.ContainsFunc(l.GetGenerations().FindByRoundStart(latestStart).ListCollectors(), hasKeptDisks)
-}
-
-// HasResultSinceStart reports whether a round has begun and been published while this process has run. Every collector has then
-// signed the files in use, whatever disks were lost before.
-func (l *Ledger) HasResultSinceStart() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.history.StartedAt != 0 && computeProgress(l.entries).Result > l.history.StartedAt
 }
 
 // ListRoundsWithTables returns one round for each measurement that has detached address tables, and is in use or belongs to an

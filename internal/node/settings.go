@@ -33,8 +33,6 @@ type Settings struct {
 	IsStillInstalled func(codec.Digest) bool
 	// Bases has the versions on which those files are approved.
 	Bases map[approval.Kind]approval.Version
-	// DroppedKinds lists the kinds for which approval.Log.HasDroppedReplacement holds.
-	DroppedKinds []approval.Kind
 	// Witnesses holds descriptors with those versions.
 	Witnesses []protocol.SignedDescriptor
 	// AwaitsSiblings is set from a node's start until it has asked its siblings for the withdrawals that it has missed.

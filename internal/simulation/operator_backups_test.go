@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
-	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
@@ -280,102 +279,4 @@ func TestRestoreOfEveryCollectorRevivesNoRetiredFile(t *testing.T) {
 		}
 	})
 	knownissue.ExpectFailure(t, "restore-of-all-revives-retired-file", violation, "with the retired measurement")
-}
-
-// Each collector backs up just after its approval, and rounds then use that file. The operators confirm either file afterwards.
-func TestRestoreOfEveryCollectorWithAPendingApprovalWaitsForAPerson(t *testing.T) {
-	for _, confirmedIndex := range []int{0, 2} {
-		runProcedure(t, 0, func(o *operator) {
-			o.waitForPublication()
-			var restores []func()
-			for _, c := range o.collectors {
-				o.requireSuccess(o.approveFile(c, o.files[2]))
-				backup, files := c.nodes[0].takeBackup(), c.nodes[0].files
-				// A node that replaces a restored one's sibling has its files, and no state.
-				if confirmedIndex == 0 {
-					backup = diskImage{}
-				}
-				restores = append(restores, func() { o.restoreNodes(backup, files, o.schedule.RoundDuration, c.nodes...) })
-			}
-			o.waitForPublication()
-			o.hasFaults = true
-			for _, restore := range restores {
-				restore()
-			}
-			restoredAt, tally := o.now, o.collectors[0].nodes[0]
-			o.Sleep(4 * o.schedule.RoundDuration)
-			if latest := convertTick(tally.process.ledger.GetProgress().Descriptor); latest > restoredAt {
-				t.Errorf("the round at %s is described, expected none after the restore at %s", latest, restoredAt)
-			}
-			assert.ExpectText(t, fmt.Sprint(o.idPollers[tally.process].ListProblems()), "may have retired the file")
-			o.approveEverywhere(o.files[confirmedIndex])
-			approvedAt := o.now
-			if o.Sleep(5 * o.schedule.RoundDuration); convertTick(o.latestPublished) < approvedAt || tally.process.ledger.GetUsage(approval.Measurement).Digest != o.files[confirmedIndex].digest {
-				t.Errorf("no round is published with the confirmed file %d", confirmedIndex)
-			}
-			if problems := o.idPollers[tally.process].ListProblems(); len(problems) > 0 {
-				t.Errorf("the tally reports %v, expected no problem", problems)
-			}
-		})
-	}
-}
-
-// backUpNode returns the function that restores nodes from a backup of the first.
-func (o *operator) backUpNode(nodes ...*host) func() {
-	backup, files := nodes[0].takeBackup(), nodes[0].files
-	return func() { o.restoreNodes(backup, files, 2*o.schedule.RoundDuration, nodes...) }
-}
-
-// The third node of a keeper has been stopped since before the approval, and keeps its disk.
-func TestOneStaleNodeDoesNotConfirmTheFileInUseAfterARestore(t *testing.T) {
-	procedure := func(o *operator) {
-		o.waitForPublication()
-		o.hasFaults = true
-		stale := o.collectors[1].nodes[2]
-		stale.stop(12*o.schedule.RoundDuration, false)
-		var restores []func()
-		for _, c := range o.collectors {
-			for o.approveFile(c, o.files[2]) != nil {
-				o.Sleep(time.Second)
-			}
-			restores = append(restores, o.backUpNode(c.nodes[:min(len(c.nodes), 2)]...))
-		}
-		o.waitForPublication()
-		o.Sleep(stale.downUntil - o.schedule.RoundDuration - o.now)
-		for _, restore := range restores {
-			restore()
-		}
-		restoredAt := o.now
-		o.Sleep(5 * o.schedule.RoundDuration)
-		if latest := convertTick(o.collectors[0].nodes[0].process.ledger.GetProgress().Descriptor); latest > restoredAt {
-			t.Errorf("the round at %s is described, expected none after the restore at %s", latest, restoredAt)
-		}
-	}
-	s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{
-		name: "stale node", layout: newSmallLayout(1, network.ReplicaCount, 1), plan: func(s *simulator) { s.createOperators().startProcedure(time.Second, procedure) },
-	}})
-	if s.violation != "" {
-		t.Error(s.violation)
-	}
-}
-
-func TestApprovalThatWasDroppedBeforeTheBackupsStopsNoRound(t *testing.T) {
-	runProcedure(t, 0, func(o *operator) {
-		o.waitForPublication()
-		o.hasFaults = true
-		o.requireSuccess(o.approveFile(o.collectors[1], o.files[2]))
-		o.backUpNode(o.collectors[1].nodes...)()
-		o.Sleep(8 * o.schedule.RoundDuration)
-		var restores []func()
-		for _, c := range o.collectors {
-			restores = append(restores, o.backUpNode(c.nodes...))
-		}
-		for _, restore := range restores {
-			restore()
-		}
-		restoredAt := o.now
-		if o.Sleep(8 * o.schedule.RoundDuration); convertTick(o.latestPublished) < restoredAt {
-			t.Error("no round is published after the restore of every collector")
-		}
-	})
 }

@@ -182,7 +182,7 @@ func (o *operator) waitForPublication() bool {
 	return false
 }
 
-// followStatus approves the files in use at an incoming collector or after the loss of every disk, installs the unendorsed successor that a restore has lost, and ends
+// followStatus approves the files in use at an incoming collector, installs the unendorsed successor that a restore has lost, and ends
 // an unfinished endorsement of a tally. Before the first descriptor no file is in use, so operators who have withdrawn their only common one approve it again.
 func (o *operator) followStatus(c *collector) {
 	p := c.nodes[0].process
@@ -205,8 +205,7 @@ func (o *operator) followStatus(c *collector) {
 		}
 		usage := p.ledger.GetUsage(kind)
 		isIncoming := usage.Witness != nil && !usage.IsSigned && generations.GetLatest().HasCollector(c.key.Public())
-		awaitsPerson := p.ledger.MayBeRetired(kind) && len(o.hasLostDisk) >= len(o.listCollectors(generations.GetLatest()))
-		if awaitsPerson || isIncoming && !slices.Contains(slices.Concat(status.Measurements, status.Rosters), usage.Digest) {
+		if isIncoming && !slices.Contains(slices.Concat(status.Measurements, status.Rosters), usage.Digest) {
 			_ = o.approveFile(c, o.findFile(usage.Digest))
 		}
 	}
