@@ -9,6 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/control"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -207,6 +208,15 @@ func (o *operator) followStatus(c *collector) {
 		isIncoming := usage.Witness != nil && !usage.IsSigned && generations.GetLatest().HasCollector(c.key.Public())
 		if isIncoming && !slices.Contains(slices.Concat(status.Measurements, status.Rosters), usage.Digest) {
 			_ = o.approveFile(c, o.findFile(usage.Digest))
+		}
+		// Only a dropped generation has had rounds, so the others have no descriptor from which a reset collector could take their file.
+		isReported := func() bool {
+			problems := p.ledger.GetHealth(func(*ledger.Entry, *node.RoundProgress) {}).Problems
+			return slices.ContainsFunc(problems, func(problem node.Problem) bool { return problem.Kind == node.ApprovalMissing })
+		}
+		if last := o.listFilesInUse()[index]; usage.Witness == nil && len(o.versions[kind]) > 0 && o.hasLostDisk[c] && isReported() &&
+			!slices.Contains(slices.Concat(status.Measurements, status.Rosters), last.digest) {
+			_ = o.approveFile(c, last)
 		}
 	}
 }
