@@ -5,8 +5,20 @@ import "slices"
 // Time that the uptime lacks across a restart is downtime only if nothing has counted in it. Otherwise it may be a revert with the
 // machine's clocks. A clean stop therefore ends with a reading. See journal/bugs/revert-before-a-reboot.md.
 
-// maxVerifiedStopCount is the most restarts that a round can have.
-const maxVerifiedStopCount = 16
+const (
+	// maxVerifiedStopCount is the most restarts that a round can have.
+	maxVerifiedStopCount = 16
+	// maxUnverifiedDowntime is the longest reboot that needs no reading before it.
+	maxUnverifiedDowntime = maxStall + heartbeatInterval
+)
+
+// ComputeVerifiedDowntime returns the part of the allowance that a reboot can use only after a stop with a reading.
+func (s Schedule) ComputeVerifiedDowntime() int64 {
+	if s.Allowance >= s.getDuration() {
+		return 0
+	}
+	return max(s.Allowance-maxUnverifiedDowntime, 0)
+}
 
 // verifiedStop is a stop of the relay, within one boot, that has followed a reading, and in which no source is known to have run.
 // The sources' heartbeats of that time can arrive before or after the next reading.
@@ -21,7 +33,7 @@ func (s verifiedStop) awaitsReading() bool { return s.SuspendedUntil == 0 }
 
 // endsWithReading reports whether a reading shows the boot's uptime at its Until.
 func (b *boot) endsWithReading() bool {
-	return len(b.Readings) > 0 && b.Until-b.Readings[len(b.Readings)-1].SentAt <= maxFrameCoverage
+	return len(b.Readings) > 0 && b.Until-b.Readings[len(b.Readings)-1].ReceivedAt <= maxFrameCoverage
 }
 
 func (t *Tracker) addVerifiedStop(from Instant, until int64) {
@@ -68,8 +80,15 @@ func (t *Tracker) checkStops(c *Connection, h Heartbeat) {
 // checkReboot takes a reading that may be the boot's first. It spares the rounds that the previous boots have not held.
 func (t *Tracker) checkReboot(collectorTime int64) {
 	boots := t.Timeline.Boots
-	if len(boots) < 2 || t.Timeline.HasReading() || boots[len(boots)-2].endsWithReading() ||
-		collectorTime-t.Timeline.ComputeEarliest(t.Timeline.GetNow(), defaultMaxAge) <= maxStall+heartbeatInterval {
+	if len(boots) < 2 || t.Timeline.HasReading() || boots[len(boots)-2].endsWithReading() {
+		return
+	}
+	// The uptime before the relay's start counts if it fits, as in addReading.
+	missing := collectorTime - t.Timeline.ComputeEarliest(t.Timeline.GetNow(), defaultMaxAge)
+	if rest := missing - t.Timeline.getBoot().From; rest >= -maxReadingError {
+		missing = rest
+	}
+	if missing <= maxUnverifiedDowntime {
 		return
 	}
 	for _, round := range t.rounds {

@@ -68,8 +68,11 @@ func (r *Relay) mayHaveEventsOf(missed *missedRound) bool {
 }
 
 // precedesEnd takes an uptime of this boot, at which the wall clock minus the uptime was wallLead. What the wall clock has gained
-// since may be a suspension, which the uptime lacks.
+// since may be a suspension, which the uptime lacks. After a pause of both clocks, only the date shows the time.
 func (r *Relay) precedesEnd(uptime, wallLead int64, missed *missedRound) bool {
+	if uptime+wallLead+maxReceiptDelay < missed.end {
+		return true
+	}
 	if gain := r.computeWallLead() - wallLead; gain > maxReceiptDelay {
 		uptime -= gain
 	}

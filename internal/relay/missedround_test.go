@@ -23,6 +23,11 @@ func TestRunThatHasMissedARoundFencesItsReport(t *testing.T) {
 			f.startDaemon()
 			f.suspendMachine(51, 70)
 		}, true},
+		"paused with its wall clock": {oneSource, func(f *fixture) {
+			f.stopRelayBetween(-9, 50)
+			f.startDaemon()
+			f.freezeMachine(54, 70)
+		}, true},
 		"started after the end, with the frames of the round": {oneSource, func(f *fixture) {
 			f.stopRelayBetween(-9, 61, func() { f.startDaemon() })
 		}, true},
@@ -165,5 +170,36 @@ func TestRunThatHasLostItsReportSendsNoNotice(t *testing.T) {
 		if f.tally.conflicts[roundID] {
 			t.Errorf("the relay has disputed its own report, with isRebooted %t", isRebooted)
 		}
+	}
+}
+
+// The copy is cut off until second 40, and its daemon has stopped by then. Only an enrollment shows it to the collectors.
+func TestCopyEnrollsForFramesThatPrecedeTheDescriptor(t *testing.T) {
+	for name, test := range map[string]struct {
+		stopSecond           float64
+		restart              func(*fixture)
+		isEnrollmentExpected bool
+	}{
+		"one run":                 {20, func(*fixture) {}, true},
+		"clean restart":           {20, (*fixture).restartCleanly, true},
+		"crash":                   {20, (*fixture).startRelay, true},
+		"daemon before the round": {-1.5, func(*fixture) {}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, oneSource)
+			f.isCutOff = true
+			d := f.startDaemon()
+			f.advanceTo(test.stopSecond)
+			d.stop()
+			f.advanceTo(30)
+			test.restart(f)
+			f.advanceTo(40)
+			f.announceRounds()
+			f.isCutOff = false
+			f.advanceTo(55)
+			if hasEnrolled := len(f.tally.chains[roundID]) > 0; hasEnrolled != test.isEnrollmentExpected {
+				t.Errorf("the relay has enrolled: %t, expected %t", hasEnrolled, test.isEnrollmentExpected)
+			}
+		})
 	}
 }

@@ -22,8 +22,9 @@ import (
 // stepInterval is the longest time between two Steps. A Step that is more than pauseThreshold late follows a pause.
 const stepInterval, pauseThreshold = time.Second, time.Second
 
-// lastReadingTimeout is the most by which each of two unreachable nodes of the tally delays a clean stop.
-const lastReadingTimeout = time.Second
+// Each of two unreachable nodes of the tally delays a clean stop by a timeout within these limits. A proxy needs seconds to connect,
+// and a container's stop is killed after 10 s.
+const minLastReadingTimeout, maxLastReadingTimeout = time.Second, 4 * time.Second
 
 // Options configures a relay.
 type Options struct {
@@ -174,8 +175,12 @@ func (r *Relay) PrepareShutdown(done func()) {
 
 // requestLastReading tries the addresses in turn.
 func (r *Relay) requestLastReading(l *link, addresses []string, done func()) {
-	sentAt := r.readMachineUptime()
-	node.Request(r.env, l.tally.WithAddress(addresses[0]), new(protocol.TimeRequest), lastReadingTimeout, func(response *protocol.TimeResponse, err error) {
+	sentAt, timeout := r.readMachineUptime(), minLastReadingTimeout
+	for _, round := range r.rounds {
+		// The wait is downtime too, so two leave a third of what the reading gains.
+		timeout = max(timeout, min(convertMilliseconds(round.Coverage.ComputeVerifiedDowntime())/3, maxLastReadingTimeout))
+	}
+	node.Request(r.env, l.tally.WithAddress(addresses[0]), new(protocol.TimeRequest), timeout, func(response *protocol.TimeResponse, err error) {
 		isLast := err == nil || len(addresses) == 1
 		if isLast {
 			defer done()

@@ -191,6 +191,27 @@ func TestStopAsksASecondNodeForItsLastReading(t *testing.T) {
 	f.requireCounts(40)
 }
 
+// A connection through a proxy needs several round trips.
+func TestStopAwaitsASlowLastReading(t *testing.T) {
+	f := newFixture(t, oneSource).setAllowance(25 * time.Second)
+	d := f.startDaemon()
+	f.advanceTo(20)
+	d.stop()
+	d.kill()
+	f.tally.nodes[0].latency = 3 * time.Second
+	isPrepared := false
+	for f.relay.PrepareShutdown(func() { isPrepared = true }); !isPrepared; {
+		f.advanceBy(timeStep)
+	}
+	f.stopRelay()
+	f.tally.nodes[0].latency = 0
+	f.advanceTo(35)
+	f.powerOn()
+	f.startRelay()
+	f.startDaemon()
+	f.requireCounts(45)
+}
+
 // The relay has no Step from the signal until its disk answers.
 func TestSlowStopKeepsTheRoundOfARelayWithoutSources(t *testing.T) {
 	f := newFixture(t, batchOnly).setAllowance(25 * time.Second)

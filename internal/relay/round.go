@@ -30,7 +30,7 @@ type roundProgress struct {
 	// Coverage may be nil in a migrated record. No heartbeat can refute such a report.
 	Coverage *coverage.Round `cbor:"coverage"`
 	// HasOtherSource is set once a batch or a daemon without heartbeats has connected in the round, with or without events.
-	// A relay without sources sets it in every round in which it runs.
+	// A relay without sources sets it in every round in which it runs, and any relay for frames that have preceded the descriptor.
 	HasOtherSource bool      `cbor:"has_other_source"`
 	Batches        *batchSet `cbor:"batches"`
 }

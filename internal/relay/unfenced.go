@@ -24,6 +24,8 @@ type unfencedSpan struct {
 // unfencedState has the span of the earlier runs, and the one for the next run. Its times are uptimes of the machine.
 type unfencedState struct {
 	inherited, stored unfencedSpan
+	// sourceAt is the end of inherited, or the latest heartbeat that has extended stored.
+	sourceAt int64
 	// unheldAt is the run's start, or else when it has last had a source without a round that is current or still to come.
 	unheldAt int64
 	// statusSentAt is that of the latest request whose status has listed the missed rounds.
@@ -38,10 +40,10 @@ func (r *Relay) inheritSpan(span unfencedSpan) {
 	if !span.isEmpty() && (span.Until.Boot != start.Boot || span.Until.Uptime > start.Uptime) {
 		span.Until = start
 	}
-	r.unfenced = unfencedState{inherited: span, stored: span, unheldAt: start.Uptime, statusSentAt: -1}
+	r.unfenced = unfencedState{inherited: span, stored: span, sourceAt: span.Until.Uptime, unheldAt: start.Uptime, statusSentAt: -1}
 }
 
-// overlapsInheritedSpan compares no date, because a run that was cut off may have had any clock.
+// overlapsInheritedSpan lets no date refute an overlap, because a run that was cut off may have had any clock.
 func (r *Relay) overlapsInheritedSpan(missed *missedRound) bool {
 	span := r.unfenced.inherited
 	if span.isEmpty() || span.Until.Uptime < missed.endUptime-(missed.end-missed.id.Time().UnixMilli()) {
@@ -69,10 +71,13 @@ func (r *Relay) extendUnfencedSpan(instant coverage.Instant, date, delay int64) 
 	if r.isFenced() {
 		return
 	}
-	span, latest := state.stored, now.Uptime
+	span, latest := state.stored, now.Uptime-max(r.tracker.Timeline.WallTime-date, 0)
 	if instant.Boot == now.Boot {
 		instant.Uptime = min(instant.Uptime, now.Uptime)
 		latest = instant.Uptime
+	}
+	if span.isEmpty() || latest > state.sourceAt {
+		state.sourceAt = latest
 	}
 	from := coverage.Instant{Boot: instant.Boot, Uptime: instant.Uptime + delay}
 	if span.isEmpty() || span.From.Boot == now.Boot && (from.Boot != now.Boot || from.Uptime < span.From.Uptime) {
@@ -82,7 +87,7 @@ func (r *Relay) extendUnfencedSpan(instant coverage.Instant, date, delay int64) 
 	if span.From.Boot == now.Boot {
 		age -= span.From.Uptime
 	}
-	if lead := min(max(age, minSpanLead), maxSpanLead); span.Until.Uptime < latest+lead {
+	if lead := min(max(age, minSpanLead), maxSpanLead); state.stored.isEmpty() || span.Until.Uptime < latest+lead {
 		span.Until = coverage.Instant{Boot: now.Boot, Uptime: latest + 2*lead}
 	}
 	r.storeUnfencedSpan(span)
@@ -93,8 +98,22 @@ func (r *Relay) stepUnfencedSpan() {
 	if r.isBatchOnly() {
 		r.extendUnfencedSpan(r.tracker.Timeline.GetNow(), r.tracker.Timeline.WallTime, 0)
 	}
+	r.recordUnfencedSource()
 	if r.isFenced() {
 		r.storeUnfencedSpan(unfencedSpan{})
+	}
+}
+
+// recordUnfencedSource makes the relay enroll for the current round, if the span has frames of it that no held round has had.
+func (r *Relay) recordUnfencedSource() {
+	if r.unfenced.stored.isEmpty() || !r.tracker.Timeline.HasReading() {
+		return
+	}
+	now := r.clock.now.GetEstimate()
+	sourceTime := now - (r.tracker.Timeline.GetNow().Uptime - r.unfenced.sourceAt)
+	if round := r.findRound(now / 1000); round != nil && round.Phase.awaitsKeepers() && !round.hasSource() && sourceTime > round.Coverage.Start {
+		round.HasOtherSource = true
+		r.env.Wake()
 	}
 }
 

@@ -59,10 +59,9 @@ func (r *Relay) computeDescriptorWait(h coverage.Heartbeat) time.Duration {
 	return wait
 }
 
-// computeReadingWait returns for how long h waits for the boot's first reading, which corrects its date. Only the heartbeats of a
-// clock that was wrong in the previous boot wait.
+// computeReadingWait returns for how long h waits for the boot's first reading, which corrects its date.
 func (r *Relay) computeReadingWait(h coverage.Heartbeat) time.Duration {
-	if _, isSameBoot := r.computeAge(h); !isSameBoot || r.tracker.Timeline.HasReading() || r.tracker.Latest[h.Source].Offset == 0 {
+	if _, isSameBoot := r.computeAge(h); !isSameBoot || r.tracker.Timeline.HasReading() || len(r.rounds) == 0 {
 		return 0
 	}
 	return r.descriptorWait.until - r.env.GetUptime()

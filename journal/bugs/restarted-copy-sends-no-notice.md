@@ -14,6 +14,11 @@
 
 **The same mistake elsewhere.** A copy that was suspended from within the round until after its end seemed, by its uptime, to have started after that end. What the wall clock has gained since now counts as elapsed time. So a relay that has lost its stored report, and whose clock is stepped forward in the closing, disputes that report. One more case in each of the first and the last test below fails without this.
 
+An independent model then found two more with real processes:
+
+- A copy that was paused with both clocks sent no notice. A date from over 2 s before the end now suffices too. So a relay that has lost its stored report also disputes it if its clock is behind by more than the time since the end.
+- A copy whose daemon had stopped, and that reached the tally within the round, got the descriptor and never enrolled. A span that reaches into the current round now counts as a source of it (`TestCopyEnrollsForFramesThatPrecedeTheDescriptor`).
+
 **Not chosen.**
 
 - The checkpoint, which the first idea named, is missing after a crash.
