@@ -76,6 +76,8 @@ func (t *Tally) checkBlockedRelays() (problems []node.Problem) {
 func (t *Tally) refuseIfBlocked(s *shard, relayIndex int, requested relayRecord, respond func(protocol.Message)) bool {
 	blocked := t.computeBlockedSet()
 	if !blocked.isKnown {
+		// Otherwise the round could close between two relays' retries.
+		s.c.recordDelay(t.env.Now())
 		respond(protocol.Refuse(protocol.Unavailable, "the tally is catching up"))
 		return true
 	}

@@ -50,3 +50,23 @@ func TestNodeWhoseAddressReturnsJoinsAgainAtOnce(t *testing.T) {
 	c.sendReports(0xff)
 	c.requireTotal(0xff)
 }
+
+// A relay stays at a node for as long as that says that its report is pending.
+func TestSupersededNodeShowsNoPendingReport(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	predecessor := c.nodes[0]
+	predecessor.isCallPending = func(request protocol.Message) bool {
+		_, isRegisterRequest := request.(*protocol.RegisterRequest)
+		return isRegisterRequest
+	}
+	if answer := c.sendToNode(0, 7, c.contributions[7].Report); answer != nil || !c.getRoundStatus(0, 7).IsReportPending {
+		t.Fatalf("the answer is %v, expected none and a pending report", answer)
+	}
+	c.startNode(0, nodetest.NewStore())
+	c.advanceBy(2 * time.Second)
+	c.nodes = append(c.nodes, predecessor)
+	c.advanceBy(3 * time.Second)
+	if c.getRoundStatus(3, 7).IsReportPending {
+		t.Error("the superseded node shows the report as pending")
+	}
+}
