@@ -22,6 +22,9 @@ const (
 	// exemptingScanCount is the number of consecutive scans that must find a former writer without the output. One would not do, because
 	// a program that fails can close its output just before it exits.
 	exemptingScanCount = 2
+	// descriptorPassCount is the number of consecutive readings that must find a process without the output in one scan. A reading is not
+	// atomic, and misses an output that a shell moves between two descriptors about one time in eight.
+	descriptorPassCount = 16
 	// maxAncestryChecks bounds the processes outside the command's process group whose ancestry one scan reads, because other
 	// programs can start any number of them.
 	maxAncestryChecks = 64
@@ -163,9 +166,19 @@ func (s *orphanScanner) checkAncestry(processID int, readParentID func(processID
 	return isDescendant
 }
 
-// checkOutput also takes a pipe as standard output for the output, to which it can lead, unless it is the standard error of send. isVisible
-// is false for a process that is exiting, or that hides its descriptors.
+// checkOutput repeats readDescriptors, unless that finds the output or cannot tell.
 func (s *orphanScanner) checkOutput(processID string) (hasOutput, isVisible bool) {
+	for range descriptorPassCount {
+		if hasOutput, isVisible = s.readDescriptors(processID); hasOutput || !isVisible {
+			break
+		}
+	}
+	return hasOutput, isVisible
+}
+
+// readDescriptors also takes a pipe as standard output for the output, to which it can lead, unless it is the standard error of send.
+// isVisible is false for a process that is exiting, or that hides its descriptors.
+func (s *orphanScanner) readDescriptors(processID string) (hasOutput, isVisible bool) {
 	directory := "/proc/" + processID + "/"
 	isOutput := func(descriptor string) bool {
 		target, _ := os.Readlink(directory + "fd/" + descriptor) // The descriptor may be closed by now.
@@ -211,12 +224,15 @@ func (s *orphanScanner) removeChild(processID int) bool {
 	return !isKnown || latest.remainingScans > 0 || latest.startTime != readStartTime(processID)
 }
 
-// hasWriter reports whether a descendant may still write to the output. It scans twice, because a process can fork and exit during one scan.
+// hasWriter reports whether a descendant may still write to the output. It repeats its scan, during which a process can fork and exit, or
+// move the output to another descriptor.
 func (s *orphanScanner) hasWriter() bool {
-	if s.scanForWriter() {
-		return true
+	for range descriptorPassCount {
+		if s.scanForWriter() {
+			return true
+		}
 	}
-	return s.scanForWriter()
+	return false
 }
 
 // scanForWriter looks for a descendant that has the output, or whose standard output is a pipe that no descendant reads. That pipe may

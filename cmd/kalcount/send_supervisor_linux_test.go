@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -126,4 +127,28 @@ func TestScanFindsAnOrphanWithoutItsAncestry(t *testing.T) {
 	assert.RequireNoError(t, syscall.Kill(orphanID, syscall.SIGKILL))
 	_, err = syscall.Wait4(orphanID, nil, 0, nil)
 	assert.RequireNoError(t, err)
+}
+
+// For each redirection, the shell moves its output to another descriptor and back.
+func TestShellThatRedirectsInALoopIsAlwaysSeenWithTheOutput(t *testing.T) {
+	const checkCount = 1000
+	shell := exec.CommandContext(t.Context(), "sh", "-c", "echo; while :; do echo >/dev/null; done")
+	output, err := os.Create(t.TempDir() + "/output")
+	assert.RequireNoError(t, err)
+	defer output.Close()
+	shell.Stdout = output
+	assert.RequireNoError(t, shell.Start())
+	t.Cleanup(func() { _ = shell.Wait() }) // The test's context has killed it.
+	outputName, err := os.Readlink(fmt.Sprint("/proc/self/fd/", output.Fd()))
+	assert.RequireNoError(t, err)
+	for size := int64(0); size == 0; time.Sleep(time.Millisecond) {
+		size, err = output.Seek(0, io.SeekCurrent)
+		assert.RequireNoError(t, err)
+	}
+	scanner := newOrphanScanner(outputName)
+	for index := range checkCount {
+		if hasOutput, isVisible := scanner.checkOutput(strconv.Itoa(shell.Process.Pid)); isVisible && !hasOutput || !scanner.hasWriter() {
+			t.Fatalf("check %d has found the shell without the output", index)
+		}
+	}
 }
