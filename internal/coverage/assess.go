@@ -226,6 +226,9 @@ func (t *Tracker) explainRejectedCut(round *Round, boundary int64, predecessor, 
 		return cmp.Or(explainSlowReadings(round, e), newEarlyCutProblem(round))
 	case t.isDelayedByClock(round, boundary, predecessor, h):
 		return newLateCutProblem(round)
+	case h.Date+heartbeatInterval < boundary && t.Timeline.computeTimeToFirstReading(h.Instant) > heartbeatInterval+maxReadingError:
+		// Only the correction of a slow clock puts h past the boundary, and a pause of both clocks before that reading looks the same.
+		return slowBootClockProblem
 	}
 	return nil
 }

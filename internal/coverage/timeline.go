@@ -284,6 +284,14 @@ func (t *Timeline) estimateTimeBeforeReadings(instant Instant, date int64) (lowe
 	return first.Time - elapsed, first.Time - (first.SentAt - instant.Uptime)
 }
 
+// computeTimeToFirstReading returns the uptime from instant to its boot's first reading, or 0 without one.
+func (t *Timeline) computeTimeToFirstReading(instant Instant) int64 {
+	if index := t.findBoot(instant.Boot); index >= 0 && len(t.Boots[index].Readings) > 0 {
+		return t.Boots[index].Readings[0].ReceivedAt - instant.Uptime
+	}
+	return 0
+}
+
 // computeWallGain returns what a wall clock that has shown date at instant has gained on the uptime since the preceding reading.
 // A gain may be a suspension, after which the wall clock is right. A loss counts only as far as the uptime's drift explains it.
 func (t *Timeline) computeWallGain(instant Instant, date int64) int64 {

@@ -50,7 +50,7 @@ func (r *Relay) updateMissedRounds(l *link, status *protocol.Status, sentAt int6
 func computeReceiptDelay(h coverage.Heartbeat) int64 { return maxReceiptDelay * min(h.Sequence, 1) }
 
 func (r *Relay) owesNotice(missed *missedRound) bool {
-	return !missed.isAnswered && (r.mayHaveEventsOf(missed) || r.overlapsInheritedSpan(missed))
+	return !missed.isAnswered && (r.mayHaveEventsOf(missed) || r.overlapsSpan(r.unfenced.inherited, missed))
 }
 
 // mayHaveEventsOf reports whether this run has had a source in the round, or frames from before its end.

@@ -203,3 +203,19 @@ func TestCopyEnrollsForFramesThatPrecedeTheDescriptor(t *testing.T) {
 		})
 	}
 }
+
+// The copy has the descriptor, crashes with its daemon, and reaches the tally only after the round's end.
+func TestCrashedCopyEnrollsForAnEndedRoundOfItsSchedule(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
+	f.isCutOff = true
+	d := f.startDaemon()
+	f.advanceTo(20)
+	d.kill()
+	f.powerOn()
+	f.startRelay()
+	f.advanceTo(62)
+	f.isCutOff = false
+	if f.advanceTo(75); len(f.tally.chains[roundID]) == 0 || len(f.tally.chains[f.rounds[1].ID]) > 0 {
+		t.Errorf("the relay has the chains %v, expected only that of the first round", f.tally.chains)
+	}
+}

@@ -1,14 +1,12 @@
 package relay_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/stream"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // setAllowance replaces max_source_gap before the rounds are announced.
@@ -39,12 +37,10 @@ func TestClockOffsetMovesNoEventAfterAReboot(t *testing.T) {
 		offset, step time.Duration
 		rebootSecond float64
 	}{
-		"ahead":                   {8 * time.Second, 0, 52},
-		"behind":                  {-8 * time.Second, 0, 57},
-		"ahead until the boot":    {8 * time.Second, -8 * time.Second, 57},
-		"ahead from the boot on":  {0, 8 * time.Second, 52},
-		"behind from the boot on": {0, -8 * time.Second, 57},
-		"behind until the boot":   {-8 * time.Second, 8 * time.Second, 52},
+		"ahead":                  {8 * time.Second, 0, 52},
+		"ahead until the boot":   {8 * time.Second, -8 * time.Second, 57},
+		"ahead from the boot on": {0, 8 * time.Second, 52},
+		"behind until the boot":  {-8 * time.Second, 8 * time.Second, 52},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -60,19 +56,28 @@ func TestClockOffsetMovesNoEventAfterAReboot(t *testing.T) {
 	}
 }
 
-// The relay's inputs are those of a boot at second 61 with a clock that is 8 s behind.
-func TestPauseOfBothClocksBeforeABootsFirstReading(t *testing.T) {
+func TestSlowClockJustBeforeABootsFirstReadingMovesNoEvent(t *testing.T) {
 	f := newFixture(t, oneSource).setAllowance(14 * time.Second)
-	f.reboot(f.startDaemon(), 52, 53, 0)
-	f.isCutOff = true
-	f.freezeMachine(56, 64)
-	f.isCutOff = false
-	f.advanceTo(69)
-	var violation error
-	if report := f.readReport(0); report.IsAllocated() && report.GetCounters()[0] != 55 {
-		violation = fmt.Errorf("the report has %d of 55 events", report.GetCounters()[0])
+	f.reboot(f.startDaemon(), 59, 61.3, -8*time.Second)
+	f.requireCounts(59, 59)
+}
+
+// The relay cannot tell a pause of both clocks from a later boot with a clock that is 8 s behind.
+func TestSlowClockLongBeforeABootsFirstReadingGivesNoCut(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		f := newFixture(t, oneSource).setAllowance(14 * time.Second)
+		if d := f.startDaemon(); isPaused {
+			f.reboot(d, 52, 53, 0)
+			f.isCutOff = true
+			f.freezeMachine(56, 64)
+		} else {
+			f.reboot(d, 52, 61, -8*time.Second)
+			f.isCutOff = true
+			f.advanceTo(64)
+		}
+		f.isCutOff = false
+		f.requireCounts(noReport, noReport, 60)
 	}
-	knownissue.ExpectFailure(t, "pause-before-first-reading", violation, "has 52 of 55 events")
 }
 
 func TestConfirmedClockOffsetMovesNoEvent(t *testing.T) {

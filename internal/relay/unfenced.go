@@ -43,9 +43,8 @@ func (r *Relay) inheritSpan(span unfencedSpan) {
 	r.unfenced = unfencedState{inherited: span, stored: span, sourceAt: span.Until.Uptime, unheldAt: start.Uptime, statusSentAt: -1}
 }
 
-// overlapsInheritedSpan lets no date refute an overlap, because a run that was cut off may have had any clock.
-func (r *Relay) overlapsInheritedSpan(missed *missedRound) bool {
-	span := r.unfenced.inherited
+// overlapsSpan lets no date refute an overlap, because a run that was cut off may have had any clock.
+func (r *Relay) overlapsSpan(span unfencedSpan, missed *missedRound) bool {
 	if span.isEmpty() || span.Until.Uptime < missed.endUptime-(missed.end-missed.id.Time().UnixMilli()) {
 		return false
 	}
@@ -104,16 +103,20 @@ func (r *Relay) stepUnfencedSpan() {
 	}
 }
 
-// recordUnfencedSource makes the relay enroll for the current round, if the span has frames of it that no held round has had.
+// recordUnfencedSource makes the relay enroll for each round of which only the span has frames.
 func (r *Relay) recordUnfencedSource() {
-	if r.unfenced.stored.isEmpty() || !r.tracker.Timeline.HasReading() {
+	span := r.unfenced.stored
+	if span.isEmpty() || !r.tracker.Timeline.HasReading() {
 		return
 	}
-	now := r.clock.now.GetEstimate()
-	sourceTime := now - (r.tracker.Timeline.GetNow().Uptime - r.unfenced.sourceAt)
-	if round := r.findRound(now / 1000); round != nil && round.Phase.awaitsKeepers() && !round.hasSource() && sourceTime > round.Coverage.Start {
-		round.HasOtherSource = true
-		r.env.Wake()
+	span.Until.Uptime = r.unfenced.sourceAt
+	lead := r.clock.now.GetEstimate() - r.tracker.Timeline.GetNow().Uptime
+	for _, round := range r.rounds {
+		end := round.Coverage.End
+		if round.Phase.awaitsKeepers() && !round.hasSource() && r.overlapsSpan(span, &missedRound{id: round.ID, end: end, endUptime: end - lead}) {
+			round.HasOtherSource = true
+			r.env.Wake()
+		}
 	}
 }
 

@@ -12,6 +12,8 @@
 
 **Cost.** If the tally is unreachable at a boot, the sources hold their frames for 10 s.
 
+A clock that is behind [is corrected so only within a second](pause-before-first-reading.md) of that reading.
+
 **Not chosen.** Keeping the previous boot's correction needs no wait, but moves events if the reboot has set the clock.
 
-**Test.** Four cases of `TestClockOffsetMovesNoEventAfterAReboot` fail without the fix. The other two have the rejected rule's error.
+**Test.** Two cases of `TestClockOffsetMovesNoEventAfterAReboot` fail without the fix. The other two have the rejected rule's error.

@@ -17,7 +17,7 @@
 An independent model then found two more with real processes:
 
 - A copy that was paused with both clocks sent no notice. A date from over 2 s before the end now suffices too. So a relay that has lost its stored report also disputes it if its clock is behind by more than the time since the end.
-- A copy whose daemon had stopped, and that reached the tally within the round, got the descriptor and never enrolled. A span that reaches into the current round now counts as a source of it (`TestCopyEnrollsForFramesThatPrecedeTheDescriptor`).
+- A copy whose daemon had stopped, and that reached the tally within the round, got the descriptor and never enrolled. Nor did one that had the descriptor and crashed with its daemon. A span that overlaps a held round now counts as a source of it (`TestCopyEnrollsForFramesThatPrecedeTheDescriptor`, `TestCrashedCopyEnrollsForAnEndedRoundOfItsSchedule`).
 
 **Not chosen.**
 

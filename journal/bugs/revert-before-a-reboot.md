@@ -16,7 +16,7 @@
 
 **A wrong decision.** The first row's rule had been built and rejected, for its cost below. But a reboot is what an operator does after a revert, and the revert itself breaks the connection on which the last reading is requested. A wrong total is worse than one excluded relay.
 
-**Cost.** A reboot with over 6 s of missing time costs the round if no node of the tally has answered the stopping relay, or if the relay has crashed before the reading that follows the round's end. That hits each relay that reboots in an outage of the tally, and each bridge whose proxy stops first. A suspension after such a stop costs the round too. A stop takes up to 8 s instead of 1 s.
+**Cost.** A reboot with over 6 s of missing time costs the round if no node of the tally has answered the stopping relay, or if the relay has crashed before the reading that follows the round's end. That hits each relay that reboots in an outage of the tally, and each bridge whose proxy stops first. A suspension after such a stop costs the round too. So does a step of the collectors' time by over 5 s at a restart of the tally, for a relay that is stopped meanwhile beside its running daemon. A stop takes up to 8 s instead of 1 s.
 
 **A regression**, found by an independent model: the last reading had a timeout of 1 s, so each reboot behind a proxy with a round trip of 0.4 s cost the round. Each node now has a third of what `max_source_gap` exceeds 6 s by, from 1 to 4 s (`TestStopAwaitsASlowLastReading`). Ten seconds would outlast a container's stop. A relay that must dial with round trips of over about 1 s is still excluded.
 
