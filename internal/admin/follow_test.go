@@ -40,7 +40,7 @@ func (f *follower) sign(relayCount int) string {
 // offer returns the error of FollowRoster, and checks the size of the latest approval afterwards.
 func (f *follower) offer(text string, expectedCount int) error {
 	f.t.Helper()
-	_, followErr := follow.ApproveSigned(f.cfg, []byte(text), f.now, time.Time{}, nil)
+	_, followErr := follow.ApproveSigned(f.cfg, []byte(text), f.now, nil)
 	settings, err := installed.LoadSettings(f.cfg)
 	assert.RequireNoError(f.t, err)
 	if count := len(settings.Rosters[len(settings.Rosters)-1].Content.Relays); count != expectedCount {

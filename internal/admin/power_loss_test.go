@@ -57,7 +57,7 @@ func TestPowerLossLeavesACommandRepeatableAndApprovesNothingElse(t *testing.T) {
 	for index, command := range []func(*config.Config) error{
 		approveRoster(13), approveRoster(14), approveRoster(13),
 		func(cfg *config.Config) error {
-			_, err := follow.ApproveSigned(cfg, []byte(configtest.SignRoster(t, 15, signedAt)), signedAt, time.Time{}, nil)
+			_, err := follow.ApproveSigned(cfg, []byte(configtest.SignRoster(t, 15, signedAt)), signedAt, nil)
 			return err
 		},
 		func(cfg *config.Config) error { return EndorseSuccessor(t.Context(), io.Discard, cfg, s.path) },

@@ -272,20 +272,6 @@ func (l Log) FindLatest() Entry {
 	return Entry{}
 }
 
-// CorrectLatestTime returns the log with the date of the latest command's own clock, which is its CommandID, if that is nearer to
-// agreedTime than a Time in the future. The command has then taken Time from another collector's wrong clock. agreedTime may be zero.
-func (l Log) CorrectLatestTime(agreedTime time.Time) Log {
-	index := l.findLastIndex(Entry.stands)
-	if index < 0 || l[index].CommandID == 0 || agreedTime.IsZero() {
-		return l
-	}
-	l = slices.Clone(l)
-	if time.Unix(0, l[index].Time).Sub(agreedTime) > agreedTime.Sub(time.Unix(0, l[index].CommandID)).Abs() {
-		l[index].Time = l[index].CommandID
-	}
-	return l
-}
-
 // ComputeFollowCutoff returns the Unix nanosecond up to which signed rosters are refused. It covers each followed roster,
 // whatever the clock of a later command was.
 func (l Log) ComputeFollowCutoff() int64 {

@@ -41,11 +41,3 @@ func (n *Node) AdoptCollectorsClock(generations network.Generations) {
 	lower, upper := n.measureClockOffset(generations)
 	n.Runtime = offsetRuntime{n.Runtime, min(max(lower, 0), upper)}
 }
-
-// ReadAgreedTime returns the zero time unless recent answers of a majority of the collectors confirm the ledger's.
-func (r *Replicator) ReadAgreedTime() time.Time {
-	if now, _, isConfirmed := r.Ledger.ReadClock(); isConfirmed && r.Ledger.HasRecentClockVotes() {
-		return now
-	}
-	return time.Time{}
-}

@@ -76,10 +76,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	}
 	d.services.Start("listen", func() error { return server.Serve(wrap(d.options.WrapListener, peerListener)) }, server.Close)
 
-	rosters := &follow.Poller{
-		Config: d.config, Logger: d.logger, GetSettings: d.settings.GetSettings, FetchVersion: d.replicator.FetchVersion,
-		ReadAgreedTime: d.replicator.ReadAgreedTime,
-	}
+	rosters := &follow.Poller{Config: d.config, Logger: d.logger, GetSettings: d.settings.GetSettings, FetchVersion: d.replicator.FetchVersion}
 	d.settings.StartReplication(ctx, d.replicator, d.services.Go)
 	if d.config.FollowRoster != nil {
 		d.services.Go(func() { rosters.Run(ctx) })

@@ -43,8 +43,8 @@ var errFollowedAlready = errors.New("the signed roster is the latest approval or
 // ApproveSigned approves the signed roster with the given text if it is newer than the latest approval, and within the
 // collector's limits of change from the last roster that a person approved. See journal/followed-rosters.md.
 // fetchBase asks every collector's node, so it is called only for an approval, and without the lock. If nil, the base is the zero value.
-// agreedTime is the time that a majority of the collectors confirms, or zero. While a command holds the lock, the error wraps storage.ErrLocked.
-func ApproveSigned(cfg *config.Config, text []byte, now, agreedTime time.Time, fetchBase func() approval.Version) (isApproved bool, err error) {
+// While a command holds the lock, the error wraps storage.ErrLocked.
+func ApproveSigned(cfg *config.Config, text []byte, now time.Time, fetchBase func() approval.Version) (isApproved bool, err error) {
 	signedAt, err := roster.VerifySignature(bytes.NewReader(text), cfg.FollowRoster.PublicKey)
 	if err != nil {
 		return false, err
@@ -69,7 +69,7 @@ func ApproveSigned(cfg *config.Config, text []byte, now, agreedTime time.Time, f
 		base = new(approval.Version)
 	}
 	install := func() error {
-		err := installSignedRoster(cfg, signed, text, signedAt, now, agreedTime, base)
+		err := installSignedRoster(cfg, signed, text, signedAt, now, base)
 		if isApproved = err == nil; isApproved || errors.Is(err, errFollowedAlready) {
 			return removeWaitingRosters(cfg, "")
 		}
@@ -86,7 +86,7 @@ var errNeedsBase = errors.New("the approval needs the version in use")
 
 func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339) }
 
-func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte, signedAt, now, agreedTime time.Time, base *approval.Version) error {
+func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte, signedAt, now time.Time, base *approval.Version) error {
 	directory := installed.Open(cfg)
 	rosters, err := directory.LoadApprovedFiles(approval.Roster)
 	if err := cmp.Or(err, rosters.EditErr); err != nil {
@@ -101,8 +101,7 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 	if rosters.AwaitsCommand() {
 		return storeWaitingRoster(cfg, rosters, signed, text, "this collector's restore or loss of nodes may have lost a withdrawal or a later baseline")
 	}
-	corrected := rosters.Log.CorrectLatestTime(agreedTime)
-	if cutoff := time.Unix(0, corrected.ComputeFollowCutoff()); !corrected.MayFollow(signedAt.UnixNano()) {
+	if cutoff := time.Unix(0, rosters.Log.ComputeFollowCutoff()); !rosters.Log.MayFollow(signedAt.UnixNano()) {
 		if slices.Contains(rosters.ListSignable(), digest) && !directory.HasText(approval.Roster, digest) {
 			err = rosters.Save(digest, text)
 		}

@@ -36,7 +36,7 @@ func newPeriodFollower(t *testing.T, setting string) *periodFollower {
 func (f *periodFollower) offerRoster(signedAt time.Time) error {
 	text, err := f.roster.Sign(configtest.NewKey(configtest.MaintainersKeyNumber), signedAt, codec.Digest{})
 	assert.RequireNoError(f.t, err)
-	_, err = ApproveSigned(f.cfg, text, f.now, time.Time{}, nil)
+	_, err = ApproveSigned(f.cfg, text, f.now, nil)
 	return err
 }
 
@@ -126,7 +126,7 @@ func TestOnlyAnApprovalFetchesItsBase(t *testing.T) {
 		return approval.Version{}
 	}
 	for index := range 3 {
-		isApproved, err := ApproveSigned(f.cfg, text, f.now, time.Time{}, fetchBase)
+		isApproved, err := ApproveSigned(f.cfg, text, f.now, fetchBase)
 		if assert.RequireNoError(t, err); isApproved != (index == 0) || fetchCount != 1 {
 			t.Errorf("poll %d: isApproved is %t after %d fetches, expected one approval and one fetch", index, isApproved, fetchCount)
 		}

@@ -24,8 +24,6 @@ type Poller struct {
 	GetSettings func() *node.Settings
 	// FetchVersion is control.Node.FetchVersion.
 	FetchVersion func(approval.Kind) approval.Version
-	// ReadAgreedTime returns the agreedTime of ApproveSigned.
-	ReadAgreedTime func() time.Time
 
 	problem atomic.Pointer[node.Problem]
 }
@@ -53,7 +51,7 @@ func (f *Poller) poll(ctx context.Context) {
 		return
 	}
 	for isDue := err == nil; isDue; {
-		isApproved, err = ApproveSigned(f.Config, text, time.Now(), f.ReadAgreedTime(), func() approval.Version { return f.FetchVersion(approval.Roster) })
+		isApproved, err = ApproveSigned(f.Config, text, time.Now(), func() approval.Version { return f.FetchVersion(approval.Roster) })
 		if isDue = errors.Is(err, storage.ErrLocked); isDue && !node.WaitForDelay(ctx, reloadCheckInterval) {
 			return
 		}

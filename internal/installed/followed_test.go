@@ -28,7 +28,7 @@ func newFollowingNode(t *testing.T) *config.Config {
 func (s *signer) publishRoster(size int, followers ...*config.Config) {
 	s.now = s.now.Add(time.Hour)
 	for _, cfg := range followers {
-		_, err := follow.ApproveSigned(cfg, []byte(configtest.SignRoster(s.t, size, s.now)), s.now, time.Time{}, nil)
+		_, err := follow.ApproveSigned(cfg, []byte(configtest.SignRoster(s.t, size, s.now)), s.now, nil)
 		assert.RequireNoError(s.t, err)
 	}
 }
@@ -78,7 +78,7 @@ func TestNodeThatHasMissedARosterOrARollbackKeepsTheNextOne(t *testing.T) {
 				s.publishRoster(14, stopped)
 			} else {
 				base := installedtest.LoadApprovals(t, running, approval.Roster).InUse
-				_, err := follow.ApproveSigned(stopped, []byte(configtest.SignRoster(t, 14, s.now)), s.now, time.Time{}, func() approval.Version { return base })
+				_, err := follow.ApproveSigned(stopped, []byte(configtest.SignRoster(t, 14, s.now)), s.now, func() approval.Version { return base })
 				assert.RequireNoError(t, err)
 			}
 			useRoster(t, stopped, missedSizes...)

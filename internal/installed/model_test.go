@@ -114,7 +114,7 @@ func (m *model) approve(n *modelNode, size int) {
 func (m *model) follow(n *modelNode, size int) {
 	m.signedAt = m.signedAt.Add(time.Hour)
 	// A roster waits for a person if the node has lost its baseline.
-	if isApproved, _ := follow.ApproveSigned(n.config, []byte(configtest.SignRoster(m.t, size, m.signedAt)), m.signedAt, time.Time{}, nil); isApproved {
+	if isApproved, _ := follow.ApproveSigned(n.config, []byte(configtest.SignRoster(m.t, size, m.signedAt)), m.signedAt, nil); isApproved {
 		m.isFollowed[len(m.commands)] = true
 		m.recordCommand(n, size)
 	}

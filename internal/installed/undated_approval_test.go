@@ -24,7 +24,7 @@ func TestRosterSignedBeforeAnApprovalWithoutAModificationTimeIsNotFollowed(t *te
 		cfg = configtest.EnableFollowing(t, cfg, "signed.csv", 1)
 		now := time.Now()
 		assert.RequireNoError(t, errors.Join(os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0)), migrate.ImportInstalledFiles(cfg)))
-		_, err := follow.ApproveSigned(cfg, []byte(configtest.SignRoster(t, 14, now.Add(-time.Hour))), now, time.Time{}, nil)
+		_, err := follow.ApproveSigned(cfg, []byte(configtest.SignRoster(t, 14, now.Add(-time.Hour))), now, nil)
 		assert.ExpectError(t, err, "not after the latest approval")
 		(&signer{t, now}).publishRoster(15, cfg)
 	}

@@ -13,7 +13,7 @@
 1. The operator approves a file, stops the node, takes an image, and starts the node.
 2. The operator also withdraws the file after the image, and returns to the image before the start.
 
-So the only rule that ends it is a reset at every start. Each restart of a single node would then lose approvals that were confirmed as stored, and would stop the followed roster of the whole network until a person acts. With a revert of the memory too, even that rule fails. The brief does not forbid such resets, so this is a trade-off and no proven limit. A model that did not write this agrees.
+So the only rule that ends it is a reset at every start. Each restart of a single node would then lose approvals that were confirmed as stored, and would stop the followed roster of the whole network until a person acts. With a revert of the memory too, even that rule fails. The brief does not forbid such resets, so this is a trade-off and no proven limit. A model that did not write this agrees. Nor would they exclude a relay, since rounds go on with the files in use.
 
 **Wrong guess.** The whole bug was first held to be a proven limit.
 

@@ -1,4 +1,4 @@
-# With one collector down, `approve` took the other's wrong clock
+# Open in part: with one collector down, `approve` took the other's wrong clock
 
 **Found by** an independent model, testing [the fix for dated resets](misdated-reset-drops-approval.md).
 
@@ -6,10 +6,8 @@
 
 **Cause.** Two clocks have no majority, and the command took the later one.
 
-**Fix.** An approval still takes the later one, since the earlier could let a withdrawn roster be followed. But its entry also has the machine's own reading, as the command's ID. Once a majority of the collectors confirms the time, the node counts from that reading if it is nearer to the agreed time than a date in the future. Without a majority, a signed roster waits for a person. Commands that sign addresses keep the machine's clock in a tie.
+**Fix.** An approval still takes the later one, since the earlier could let a withdrawn roster be followed. While its date is ahead, a signed roster waits for a person, and the command that `status` names ends that. Commands that sign addresses keep the machine's clock in a tie.
 
-**Not chosen.** The own reading whenever the date is in the future. A right clock can be a second ahead, and an own clock that is days behind would then count.
+**Failed attempt.** An entry also has the machine's own reading, as the command's ID. [The follower counted from that](../experiments/nearer-clock-dates-approval.patch) if it was nearer to the agreed time than a date in the future, which ended the finder's case. Another model objected, by reading, that an own clock that is behind, beside one that is further ahead, then lets a withdrawn roster be followed. Waiting for a person is safe there too, so it was reverted.
 
-**Cost.** The correction needs a signed roster in the first half of the wrong clock's lead. A later one waits for a person, or for a new signature after the lead.
-
-**Tests.** `TestOneWrongClockAtAnApprovalDelaysNoSignedRoster` and `TestApprovalThatIsDatedAheadMakesRostersWaitForAnother`.
+**Test.** `TestApprovalThatIsDatedAheadMakesRostersWaitForAnother`. `TestOneWrongClockAtAnApprovalDelaysNoSignedRoster` is expected to fail.
