@@ -69,11 +69,11 @@ func TestEraseGarbageOverwritesSignalFrames(t *testing.T) {
 	}
 	const threadCount = 100
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	secret, copied := bytes.Repeat([]byte(rand.Text()[:16]), 16), make([]byte, 256)
+	secret, copies := bytes.Repeat([]byte(rand.Text()[:16]), 16), make([]byte, threadCount*256)
 	stacks := make([]signalStack, threadCount)
 	createIdleThreads(threadCount, func(index int) {
 		_, _, _ = unix.RawSyscall(unix.SYS_SIGALTSTACK, 0, uintptr(unsafe.Pointer(&stacks[index])), 0)
-		copy(copied, secret)
+		copy(copies[index*len(secret):], secret)
 		overwriteSignalFrame(unix.Gettid())
 	})
 	memory, err := os.Open("/proc/self/mem")

@@ -23,6 +23,8 @@ func newKeeperWithPendingMove(t *testing.T) (cfg *config.Config, countKeys func(
 	startNode(t, cfg, isolatedOptions)()
 	createRoundKey(t, cfg, -2*time.Hour)
 	createRoundKey(t, cfg, time.Hour)
+	// A goroutine of the ended run has read the first configuration, and nothing orders that before this change.
+	cfg = new(*cfg)
 	cfg.RoundKeyDirectory = filepath.Join(t.TempDir(), "keys")
 	return cfg, func() int {
 		keys, _ := keystore.ListKeyTimes(previous)

@@ -49,3 +49,5 @@ A paused machine thus gives what a copy of its memory gives at that moment, whic
 | One ML-KEM key, and three X25519 keys under one ephemeral key | For one paused node, without a quantum computer | The bytes of today. Per keeper, two more exchanges and masks at the relay, and one more at each node |
 
 Both designs that work also need two nodes for every tag, sum, audit share and top-up. Their keys are fixed by the descriptor, so they cannot be refreshed as shares are: [a replaced disk and an offline one](replaced-disk-gives-round-key.md) would give the round's masks again, unless the present sharing stayed beneath them. A replaced disk is more common than a seized, paused machine.
+
+Both designs also change the descriptor and every enrollment, so neither fits a protocol that must stay as it is. They refute any proof of a limit, and the bug stays open.

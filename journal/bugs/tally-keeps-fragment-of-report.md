@@ -26,4 +26,4 @@
 
 **Cost.** About 2 µs per report and per hash of a sum, and 64 KiB of stack for each goroutine that does either. The tally's goroutines are preempted only at function calls. A thread that is busy during the cleanup keeps its registers until its own work overwrites them.
 
-**Tests.** `TestReportLeavesNoWordOnTheStack`, `TestEraseGarbageEndsIdleThreads`, `TestEraseGarbageOverwritesSignalFrames` and `TestEncodeLeavesNoCopyInAPool` fail without their fixes. No test fails without `confine.Run` around a register's hash or the audit's sums, whose frames were always overwritten. `TestReportsLeaveTheTallysMemoryWithTheirRound` is unchanged, except that it also requires the setting.
+**Tests.** `TestReportLeavesNoWordOnTheStack`, `TestEraseGarbageEndsIdleThreads`, `TestEraseGarbageOverwritesSignalFrames` and `TestEncodeLeavesNoCopyInAPool` fail without their fixes. No test fails without `confine.Run` around a register's hash or the audit's sums, whose frames were always overwritten. `TestReportsLeaveTheTallysMemoryWithTheirRound` is unchanged, except that it also requires the setting. In 24 parallel copies on five cores it found no fragment in 712 runs. Eight more timed out before their search, while a compilation starved their keepers.
