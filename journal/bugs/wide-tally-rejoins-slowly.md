@@ -26,6 +26,8 @@ The simulation's majority returns 8.5 s before the expiry. These are the seconds
 | 9 | - (10 of 10) | 6.1 to 8.2, and - in 2 of 10 | 5.3 to 7.3, and 8.6 in 1 of 22 |
 | 16 | - | Not run | - (4 of 4) |
 
+With real processes on three cores, 9 nodes published after 6.6 and 7.2 s, and in one run before these changes after 8.3 s.
+
 **Failed attempts.** Asking only the nodes that answered a register's previous join lost the round with 9 and 16 nodes. A backoff that follows the size of the majority instead of the tally made 9 nodes 1.5 s slower, and 16 still lost. [This patch](../experiments/join-backoff-by-majority.patch) has the latter.
 
 **Cost.** Such a preparation fails if a reachable node has just died, although an unreachable one is back. The next follows the polls.
