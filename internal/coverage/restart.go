@@ -27,6 +27,8 @@ type verifiedStop struct {
 	Until int64   `cbor:"until"`
 	// SuspendedUntil is 0 until the next reading, which removes the stop unless it shows a suspension.
 	SuspendedUntil int64 `cbor:"suspended_until,omitempty"`
+	// Gain is set if only the time of a restarted tally has shown that suspension.
+	Gain *unconfirmedGain `cbor:"gain,omitempty"`
 }
 
 func (s verifiedStop) awaitsReading() bool { return s.SuspendedUntil == 0 }
@@ -67,6 +69,10 @@ func (t *Tracker) checkStops(c *Connection, h Heartbeat) {
 		spansStop := h.Sequence > 0 && c.predecessor.Sequence > 0 && c.predecessor.Instant.Uptime <= stop.From.Uptime
 		if !spansStop && h.Instant.Uptime >= stop.Until-maxFrameCoverage {
 			return false
+		}
+		if stop.Gain != nil {
+			t.UnconfirmedGain = stop.Gain
+			return true
 		}
 		for _, round := range t.rounds {
 			if round.AwaitsSource(h.Source) && round.Start < stop.SuspendedUntil {

@@ -151,7 +151,20 @@ func (t *Tracker) compareTime(collectorTime, nodeUptime int64) int64 {
 	last := readings[len(readings)-1]
 	_, highest := t.Timeline.estimateTime(now)
 	gain := collectorTime - highest - (now.Uptime-last.SentAt)/driftDivisor
-	if gain <= maxStall || t.awaitsReadingAfterStop() {
+	if gain <= maxStall {
+		return gain
+	}
+	// The collectors can restart with another time, which must not exclude every relay. The wall clock must then show the gain too.
+	var unconfirmed *unconfirmedGain
+	if nodeUptime < collectorTime-last.Time && t.Timeline.computeWallGain(now, t.Timeline.WallTime) <= maxStall {
+		unconfirmed = &unconfirmedGain{Since: Instant{now.Boot, last.ReceivedAt}, WallTime: last.WallTime, Until: collectorTime}
+	}
+	if t.awaitsReadingAfterStop() {
+		for index, stop := range t.VerifiedStops {
+			if stop.awaitsReading() {
+				t.VerifiedStops[index].Gain = unconfirmed
+			}
+		}
 		return gain
 	}
 	if len(t.rounds) == 0 || t.SustainedBoot != now.Boot {
@@ -160,9 +173,8 @@ func (t *Tracker) compareTime(collectorTime, nodeUptime int64) int64 {
 	if _, highest := t.Timeline.computeSustainedRange(t.rounds[0].MaxStaleTime); highest == Unbounded {
 		return 0
 	}
-	// The collectors can restart with another time, which must not exclude every relay. The wall clock must then show the gain too.
-	if nodeUptime < collectorTime-last.Time && t.Timeline.computeWallGain(now, t.Timeline.WallTime) <= maxStall {
-		t.UnconfirmedGain = &unconfirmedGain{Since: Instant{now.Boot, last.ReceivedAt}, WallTime: last.WallTime, Until: collectorTime}
+	if unconfirmed != nil {
+		t.UnconfirmedGain = unconfirmed
 		return 0
 	}
 	return gain

@@ -89,6 +89,16 @@ func TestRevertAroundARestartCostsTheRound(t *testing.T) {
 			f.advanceTo(62)
 			d.isDisconnected = false
 		}, []int64{noReport, 60}},
+		"with a restart of the tally, and a wall clock that is set later": {func(f *fixture, d *daemon) {
+			f.stopRelayAfterReading(20)
+			d.disconnect()
+			f.freezeMachine(20.5, 30.5)
+			f.restartTally()
+			f.startRelay()
+			f.advanceTo(32)
+			d.isDisconnected = false
+			f.stepClockAt(35, 10*time.Second)
+		}, []int64{noReport, 60}},
 		"in the first run after a crash of the daemon": {func(f *fixture, d *daemon) {
 			f.advanceTo(55)
 			d.kill()
@@ -150,6 +160,16 @@ func TestRestartThatCannotHideARevertKeepsTheRound(t *testing.T) {
 			f.stepClockAt(31, 10*time.Second)
 			f.startDaemon()
 		}, []int64{49, 60}},
+		"restart of the collectors with clocks that are ahead": {func(f *fixture, d *daemon) {
+			f.stopRelayAfterReading(20)
+			d.disconnect()
+			f.advanceTo(25)
+			f.tally.timeOffset = 7 * time.Second
+			f.restartTally()
+			f.startRelay()
+			f.advanceTo(26)
+			d.isDisconnected = false
+		}, []int64{53}},
 		"short reboot without the tally": {func(f *fixture, d *daemon) {
 			f.isCutOff = true
 			f.reboot(d, 20, 25, 0)

@@ -24,6 +24,8 @@ An independent model then found two more with real processes:
 - The checkpoint, which the first idea named, is missing after a crash.
 - A span without an end needs only two writes. But a disk image from before a relay's first round would then dispute each later round at whose closing it is restored.
 
+**A limit.** A relay that is reverted, after its report, to a disk image with a span of that round disputes its own report. In one execution the image's run has crashed, and another machine has reported without its frames. In the other it has gone on, and reported. The restored run and the collectors have the same state in both, and the first total would be wrong.
+
 **Cost.** Two writes at each start, and one in 10 minutes while a relay with a source has no round. A relay that stops with a span, and returns only during a later round's closing after a reboot, is named `conflict` in it. The write does not delay receipts, so a crash before the first one has ended, or a disk that refuses it, loses the span.
 
 **Tests.** Eight cases of `TestRestartedCopyFencesTheReportOfAMissedRound` fail without the fix. Its other cases and `TestRunThatHasLostItsReportSendsNoNotice` have the other side.

@@ -2,7 +2,7 @@
 
 **Found by** a model that checked the limit of [the fix for reverts](memory-snapshot-with-advancing-clocks.md). It is what remains of [a wider bug](revert-before-a-reboot.md).
 
-**Symptom.** In a unit test: a machine is reverted by 10 s with its clocks, the tally's node restarts before its next answer, and no step sets the machine's wall clock before the report. The relay is included with 50 of 60 events. `max_source_gap` bounds the loss.
+**Symptom.** In a unit test: a machine is reverted by 10 s with its clocks, the tally's node restarts before its next answer, and no step sets the machine's wall clock in that boot before the round's end. The relay is included with 50 of 60 events. An independent model showed it with real processes too. `max_source_gap` bounds the loss.
 
 **Cause.** A restarted node has no uptime to compare. The relay gets the same answers as when all collectors have restarted with clocks that are 10 s ahead.
 
