@@ -209,12 +209,12 @@ func (o *operator) followStatus(c *collector) {
 		if isIncoming && !slices.Contains(slices.Concat(status.Measurements, status.Rosters), usage.Digest) {
 			_ = o.approveFile(c, o.findFile(usage.Digest))
 		}
-		// Only a dropped generation has had rounds, so the others have no descriptor from which a reset collector could take their file.
+		// No remaining generation has a descriptor from which a reset collector could take a file.
 		isReported := func() bool {
 			problems := p.ledger.GetHealth(func(*ledger.Entry, *node.RoundProgress) {}).Problems
 			return slices.ContainsFunc(problems, func(problem node.Problem) bool { return problem.Kind == node.ApprovalMissing })
 		}
-		if last := o.listFilesInUse()[index]; usage.Witness == nil && len(o.versions[kind]) > 0 && o.hasLostDisk[c] && isReported() &&
+		if last := o.listFilesInUse()[index]; usage.Witness == nil && o.hasLostDisk[c] && isReported() &&
 			!slices.Contains(slices.Concat(status.Measurements, status.Rosters), last.digest) {
 			_ = o.approveFile(c, last)
 		}

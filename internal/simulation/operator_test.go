@@ -343,7 +343,11 @@ func (o *operator) installEverywhere(generations network.Generations, probabilit
 	o.startIncoming(generations)
 	for _, c := range o.listCollectors(generations.GetLatest()) {
 		if o.drawChance(probability) {
-			_ = o.installGenerations(c, generations) // Rounds show the outcome.
+			err := o.installGenerations(c, generations)
+			// The error asks for another node, and runCommand draws one. Rounds show the outcome.
+			for attempt := 0; attempt < 8 && err != nil && strings.Contains(err.Error(), "repeat the command at one of those"); attempt++ {
+				err = o.installGenerations(c, generations)
+			}
 		}
 	}
 	for _, r := range o.relays {

@@ -1,9 +1,12 @@
-# The simulated operator did not repeat an approval that a reset had dropped
+# The simulated operator omitted two steps that the product asks for
 
-**Found by** the simulation's profile `commands` (seed 1011316), as "no round is published after the last command and fault".
+**Found by** the simulation's profile `commands`, as "no round is published after the last command and fault". The test was wrong in each case, and the product is unchanged.
 
-**Cause.** The test was wrong. A new network's only descriptors belonged to a forced successor, and used a followed roster. A keeper returned to a disk from before them, and its reset dropped the successor and the pending roster. No remaining generation had a descriptor, so no file was in use, and the keeper shared no roster with the tally. `status` reported `approval_missing`, and the runbook says to approve the file, but the simulated operator did not.
+| Seed | What happened | What the operator now does |
+|---|---|---|
+| 1011316, 1024223 | No remaining generation had a descriptor, so no file was in use. A collector returned to an old disk, and its reset dropped a file that the others needed. `status` reported `approval_missing`, and the runbook says to approve it. | It approves the last described file, or else the first, at a collector that has lost a disk, has no file in use, lacks that file and reports `approval_missing`. |
+| 1023953 | Two nodes of a keeper returned to images from before the third one's replacement, so they [did not poll it](restored-node-adopts-foreign-sibling.md). The recovery's `network install` at the third exited with 1, and said to repeat it at another node. | It repeats the command after that error. |
 
-**Fix.** It now approves the last described file at a collector that has lost a disk, has no file in use, lacks that file and reports `approval_missing`. The product is unchanged.
+**Lead.** In the last case the two nodes ignore the third until an operator acts. Whether `status` gives the right action there was not checked.
 
-**Test.** That seed of `TestSchedules`.
+**Test.** Those seeds of `TestSchedules`.
