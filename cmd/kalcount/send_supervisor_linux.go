@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -25,6 +26,8 @@ const (
 	// descriptorPassCount is the number of consecutive readings that must find a process without the output in one scan. A reading is not
 	// atomic, and misses an output that a shell moves between two descriptors about one time in eight.
 	descriptorPassCount = 16
+	// maxRepeatedDescriptors bounds the lowest descriptors that each reading after the first covers. Shells use those from 10 on.
+	maxRepeatedDescriptors = 32
 	// maxAncestryChecks bounds the processes outside the command's process group whose ancestry one scan reads, because other
 	// programs can start any number of them.
 	maxAncestryChecks = 64
@@ -168,17 +171,16 @@ func (s *orphanScanner) checkAncestry(processID int, readParentID func(processID
 
 // checkOutput repeats readDescriptors, unless that finds the output or cannot tell.
 func (s *orphanScanner) checkOutput(processID string) (hasOutput, isVisible bool) {
-	for range descriptorPassCount {
-		if hasOutput, isVisible = s.readDescriptors(processID); hasOutput || !isVisible {
-			break
-		}
+	hasOutput, isVisible = s.readDescriptors(processID, 0)
+	for passCount := 1; passCount < descriptorPassCount && isVisible && !hasOutput; passCount++ {
+		hasOutput, isVisible = s.readDescriptors(processID, maxRepeatedDescriptors)
 	}
 	return hasOutput, isVisible
 }
 
 // readDescriptors also takes a pipe as standard output for the output, to which it can lead, unless it is the standard error of send.
-// isVisible is false for a process that is exiting, or that hides its descriptors.
-func (s *orphanScanner) readDescriptors(processID string) (hasOutput, isVisible bool) {
+// isVisible is false for a process that is exiting, or that hides its descriptors. A maxCount of 0 selects all descriptors.
+func (s *orphanScanner) readDescriptors(processID string, maxCount int) (hasOutput, isVisible bool) {
 	directory := "/proc/" + processID + "/"
 	isOutput := func(descriptor string) bool {
 		target, _ := os.Readlink(directory + "fd/" + descriptor) // The descriptor may be closed by now.
@@ -190,11 +192,16 @@ func (s *orphanScanner) readDescriptors(processID string) (hasOutput, isVisible 
 	if isOutput("1") {
 		return true, true
 	}
-	entries, listErr := os.ReadDir(directory + "fd")
-	hasOutput = slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return isOutput(entry.Name()) })
+	listing, err := os.Open(directory + "fd")
+	if err != nil {
+		return false, false
+	}
+	defer listing.Close()
+	names, listErr := listing.Readdirnames(maxCount)
+	hasOutput = slices.ContainsFunc(names, isOutput)
 	// A process that exits loses this link before its descriptors.
 	_, exitErr := os.Readlink(directory + "exe")
-	return hasOutput, listErr == nil && exitErr == nil
+	return hasOutput, (listErr == nil || errors.Is(listErr, io.EOF)) && exitErr == nil
 }
 
 // reapChild returns the processID 0 if no child has exited, and an error if none is left. mayHaveOutput is about the child's end.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -150,5 +151,21 @@ func TestShellThatRedirectsInALoopIsAlwaysSeenWithTheOutput(t *testing.T) {
 		if hasOutput, isVisible := scanner.checkOutput(strconv.Itoa(shell.Process.Pid)); isVisible && !hasOutput || !scanner.hasWriter() {
 			t.Fatalf("check %d has found the shell without the output", index)
 		}
+	}
+}
+
+// Each descriptor that is read costs allocations.
+func TestRepeatedReadingsSkipHighDescriptors(t *testing.T) {
+	null, err := os.Open(os.DevNull)
+	assert.RequireNoError(t, err)
+	defer null.Close()
+	helper := exec.CommandContext(t.Context(), "sleep", "600")
+	helper.ExtraFiles = slices.Repeat([]*os.File{null}, 400)
+	assert.RequireNoError(t, helper.Start())
+	t.Cleanup(func() { _ = helper.Wait() }) // The test's context has killed it.
+	scanner, processID := newOrphanScanner("none"), strconv.Itoa(helper.Process.Pid)
+	singleCount := testing.AllocsPerRun(3, func() { scanner.readDescriptors(processID, 0) })
+	if totalCount := testing.AllocsPerRun(3, func() { scanner.checkOutput(processID) }); totalCount > 5*singleCount {
+		t.Errorf("a check makes %v allocations, expected at most 5 times the %v of one reading", totalCount, singleCount)
 	}
 }

@@ -8,8 +8,10 @@
 
 **Fix.** A scan takes the output for absent only after 16 consecutive readings, and so does the search for writers before the source is freed. In 180,000 readings of such loops in dash and bash, up to 12% missed it, and at most 6 in a row.
 
+**Regression**, found by an independent model. With 16 helpers of 1,000 descriptors each, the scan then took over a second, and their termination failed the job. The repeated readings now cover only the lowest 32 descriptors.
+
 **Not chosen.** Scanning exempt processes again leaves each one exempt for a share of the time. An atomic reading needs the process stopped, which its parent would notice.
 
 **Cost.** About 0.3 ms of CPU time per helper. The chance of a miss is small, and not zero.
 
-**Test.** `TestShellThatRedirectsInALoopIsAlwaysSeenWithTheOutput`.
+**Tests.** `TestShellThatRedirectsInALoopIsAlwaysSeenWithTheOutput`, `TestRepeatedReadingsSkipHighDescriptors`.
