@@ -57,3 +57,4 @@ A limit is proven by two executions that no party can tell apart. In one of them
 | [Two tallies](bugs/two-tallies-split-ballots.md) | Holds | None |
 | [Upgrade during a join](bugs/upgrade-during-join.md) | Holds | None |
 | [A relay's first dial of a saturated tally's other nodes](bugs/saturated-tally-gets-handshakes.md) | Holds with one connection per relay | With a connection to each node, the healthy ones could announce the failure. |
+| [A disk image with a span disputes its own report](bugs/restarted-copy-sends-no-notice.md) | Holds if the other machine may be a copy of that run's memory | A copy of the disk alone starts another run. A random ID of the run, in both the span and the report, would tell that case apart, and needs a new field. |
