@@ -58,6 +58,8 @@ type Relay struct {
 	// Between New and Shutdown, the holder of mutex touches no file, because a disk can stall for any time. See runFileOperation.
 	mutex                sync.Mutex
 	isRunning, isStopped bool
+	// isStopping is set from the first ObserveClock on.
+	isStopping bool
 	// publishedRound is protocol.NetworkUpdate.PublishedRound.
 	publishedRound protocol.RoundID
 	// chain is the installed chain of settings, extended by the successors that tallies have sent.

@@ -24,7 +24,15 @@ func (r *Relay) HasStoppingSource(signaledAt time.Time) bool {
 func (r *Relay) ObserveClock() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !r.isStopped {
-		r.observeClock()
+	if r.isStopped {
+		return
+	}
+	r.observeClock()
+	// No reading follows before the sockets close, and their senders may have exited.
+	r.isStopping = true
+	for _, s := range r.sessions {
+		if s.IsWaiting() && !r.tracker.Timeline.HasReading() {
+			s.notify()
+		}
 	}
 }

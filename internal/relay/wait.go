@@ -61,7 +61,7 @@ func (r *Relay) computeDescriptorWait(h coverage.Heartbeat) time.Duration {
 
 // computeReadingWait returns for how long h waits for the boot's first reading, which corrects its date.
 func (r *Relay) computeReadingWait(h coverage.Heartbeat) time.Duration {
-	if _, isSameBoot := r.computeAge(h); !isSameBoot || r.tracker.Timeline.HasReading() || len(r.rounds) == 0 {
+	if _, isSameBoot := r.computeAge(h); !isSameBoot || r.isStopping || r.tracker.Timeline.HasReading() || len(r.rounds) == 0 {
 		return 0
 	}
 	return r.descriptorWait.until - r.env.GetUptime()

@@ -107,3 +107,20 @@ func TestRunWaitsForTheFollowerOfItsPredecessor(t *testing.T) {
 		"follower that is paused": {restartAt(57.2, 30), []int64{noReport, 60}},
 	})
 }
+
+// The daemon has exited without an answer, so only its socket has the frames that wait for the boot's first reading.
+func TestStoppingRelayTakesTheFramesThatAwaitAReading(t *testing.T) {
+	f := newFixture(t, oneSource).setAllowance(14 * time.Second)
+	d := f.reboot(f.startDaemon(), 20, 20, 0)
+	f.isCutOff = true
+	f.advanceTo(22)
+	d.stop()
+	f.advanceTo(24)
+	f.relay.ObserveClock()
+	d.advance()
+	d.kill()
+	f.restartCleanly()
+	f.startDaemon()
+	f.isCutOff = false
+	f.requireCounts(58)
+}

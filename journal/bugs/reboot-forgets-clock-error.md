@@ -10,6 +10,8 @@
 
 **A wrong guess.** At first only a clock that had been wrong in the previous boot caused the wait. Another model then showed the same loss with a clock that is wrong from the boot on.
 
+**A regression**, found by a third model: a relay that was stopped during the wait dropped the frames of a sender that had exited. A stop now ends the wait (`TestStoppingRelayTakesTheFramesThatAwaitAReading`).
+
 **Cost.** If the tally is unreachable at a boot, the sources hold their frames for 10 s.
 
 A clock that is behind [is corrected so only within a second](pause-before-first-reading.md) of that reading.
