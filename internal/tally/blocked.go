@@ -104,6 +104,15 @@ func (t *Tally) refuseIfBlocked(s *shard, relayIndex int, requested relayRecord,
 	return true
 }
 
+// isBlockUnchanged reports whether another upload of a relay's report would only get the answer of answerBlockedRelay again.
+func (t *Tally) isBlockUnchanged(s *shard, relayIndex int) bool {
+	if record, isClosed := s.getRecord(relayIndex); record.inclusion != protocol.Blocked || isClosed {
+		return false
+	}
+	set := t.findPendingSet(s.c.round)
+	return (set == nil || !set.HasRelay(relayIndex)) && slices.Contains(t.listBlockedRelays(), s.c.roster.Relays[relayIndex].PublicKey)
+}
+
 // answerBlockedRelay needs the shard's mutex. While the shard is open, absent relays can leave too few for a result. The relay
 // must then still have its report when the list is shortened, and it deletes that after a final refusal. findEarlyAnswer gives one later.
 func (s *shard) answerBlockedRelay(relayIndex int, requested relayRecord) protocol.Message {

@@ -57,6 +57,27 @@ func TestRefusalOfABlockedRelayIsFinalOnceItsShardIsClosed(t *testing.T) {
 	assert.ExpectError(t, refusal.(*protocol.Refusal), "blocked_relays")
 }
 
+func TestBlockedRelayGetsNoSecondGrantUntilItIsUnblocked(t *testing.T) {
+	f := newEnrolledFixture(t)
+	requestGrant := func() *protocol.UploadResponse {
+		request := &protocol.UploadRequest{Class: protocol.UploadClass{Round: roundID, IsReport: true}, Size: 2000, HoldTime: time.Second}
+		return nodetest.RequireAnswer[protocol.UploadResponse](t, f.sendFromRelay(7, request))
+	}
+	f.blockRelays(7)
+	if !requestGrant().IsGranted {
+		t.Error("the first upload has no grant, although only its commit shows whether the report is included")
+	}
+	f.requireBlock(f.sendFromRelay(7, f.contributions[7].Report))
+	if response := requestGrant(); response.IsGranted || response.RetryAfter == 0 {
+		t.Errorf("the second answer is %+v, expected a RetryAfter without a grant", response)
+	}
+	f.settings.BlockedRelays = nil
+	f.runUntilIdle()
+	if !requestGrant().IsGranted {
+		t.Error("the unblocked relay has no grant")
+	}
+}
+
 // A result needs 7 of the 8 relays. The list alone leaves as many, but relay 0 is absent.
 func TestShorterListSavesARoundWithAnAbsentRelay(t *testing.T) {
 	f := newEnrolledFixture(t)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/failover"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -24,6 +25,11 @@ func (t *Tally) handleUploadRequest(peer identity.PublicKey, request *protocol.U
 	}
 	if refusal != nil {
 		respond(refusal)
+		return
+	}
+	if request.Class.IsReport && t.isBlockUnchanged(s, relayIndex) {
+		// Unlike a refusal, this answer counts as progress, so the relay stays at this node.
+		respond(&protocol.UploadResponse{RetryAfter: failover.ComputeRetryLimit(s.c.round), ExtraTimeout: t.drawExtraTimeout()})
 		return
 	}
 	t.uploads.Request(peer, request, func(response protocol.Message) {

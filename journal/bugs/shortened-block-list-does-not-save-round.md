@@ -10,6 +10,8 @@
 
 **Not chosen.** A final refusal once the committed reports suffice. That needs every node's view, and a dispute or a lost shard can undo it.
 
-**Cost.** A blocked relay uploads its report about eight times per round. The round closes as soon as enough relays have reported, so it can still list some as `blocked` after the list is shortened.
+**A regression, found by another model.** The repeated uploads filled the link: 11 MB instead of 4.3 with 8 of 24 relays blocked. At half of the planned rate their queue delayed the result by 6 to 14 s. A relay with a committed block now gets no further grant while it is listed (`TestBlockedRelayGetsNoSecondGrantUntilItIsUnblocked`).
+
+**Cost.** A blocked relay asks about eight times per round, and repeats a report that is too small to need a grant. The round closes as soon as enough relays have reported, so it can still list some as `blocked` after the list is shortened.
 
 **Tests.** `TestShorterListSavesARoundWithAnAbsentRelay`. Six tests that expected the final refusal now require the text of this one, which only a committed block gives. Another model planted three faults (no block, no commit, a final refusal), and they caught each. A fourth showed that none required a final refusal any more, which `TestRefusalOfABlockedRelayIsFinalOnceItsShardIsClosed` now does.
