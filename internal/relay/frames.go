@@ -50,6 +50,10 @@ func (s *Session) consumeHeartbeat(line []byte) bool {
 	// and such a heartbeat does not end an added frame.
 	isCheckable := h.Sequence == 0 || h.Run == opening.Run && h.Sequence == opening.Sequence+1
 	isValid = isValid || !isCheckable
+	if isValid {
+		// A crash loses the frames that wait, too.
+		r.extendUnfencedSpan(h.Instant, h.Date, computeReceiptDelay(h))
+	}
 	if isValid && (s.beginWait(h, r.computeReadingWait) || s.beginWait(h, s.computePredecessorWait)) {
 		return false
 	}
@@ -98,7 +102,6 @@ func (s *Session) closeFrame(h coverage.Heartbeat, eventTypes []string) {
 	}
 	isFirst := h.Run != s.position.Latest.Run
 	isAdded := r.tracker.AcceptHeartbeat(&s.position, h)
-	r.extendUnfencedSpan(h.Instant, h.Date, computeReceiptDelay(h))
 	round := s.stage.round
 	if isAdded && round != nil {
 		s.stage.addToRound()

@@ -219,3 +219,20 @@ func TestCrashedCopyEnrollsForAnEndedRoundOfItsSchedule(t *testing.T) {
 		t.Errorf("the relay has the chains %v, expected only that of the first round", f.tally.chains)
 	}
 }
+
+// The copy's frames are still waiting for its boot's first reading when it crashes with its daemon.
+func TestCopyThatCrashesBeforeItsFirstReadingEnrolls(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
+	f.advanceTo(20)
+	f.isCutOff = true
+	f.powerOn()
+	f.startRelay()
+	d := f.startDaemon()
+	f.advanceTo(25)
+	d.kill()
+	f.startRelay()
+	f.isCutOff = false
+	if f.advanceTo(40); len(f.tally.chains[roundID]) == 0 {
+		t.Error("the relay has not enrolled")
+	}
+}

@@ -12,6 +12,8 @@
 
 **A regression**, found by a third model: a relay that was stopped during the wait dropped the frames of a sender that had exited. A stop now ends the wait (`TestStoppingRelayTakesTheFramesThatAwaitAReading`).
 
+A copy that crashed during the wait sent no notice, so a heartbeat now extends [the span](restarted-copy-sends-no-notice.md) before it waits (`TestCopyThatCrashesBeforeItsFirstReadingEnrolls`).
+
 **Cost.** If the tally is unreachable at a boot, the sources hold their frames for 10 s.
 
 A clock that is behind [is corrected so only within a second](pause-before-first-reading.md) of that reading.
