@@ -1,12 +1,14 @@
 package relay_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // setAllowance replaces max_source_gap before the rounds are announced.
@@ -78,6 +80,24 @@ func TestSlowClockLongBeforeABootsFirstReadingGivesNoCut(t *testing.T) {
 		f.isCutOff = false
 		f.requireCounts(noReport, noReport, 60)
 	}
+}
+
+// The machine is suspended for 5 s, which no reading follows before the round's end.
+func TestSlowClockAndASuspensionWithinAnOutage(t *testing.T) {
+	f := newFixture(t, oneSource).setAllowance(14 * time.Second)
+	f.startDaemon()
+	f.stepClockAt(20, -3*time.Second)
+	f.advanceTo(40)
+	f.isCutOff = true
+	f.suspendMachine(50, 55)
+	f.advanceTo(63)
+	f.isCutOff = false
+	f.advanceTo(72)
+	var violation error
+	if report := f.readReport(0); report.IsAllocated() && report.GetCounters()[0] != 55 {
+		violation = fmt.Errorf("the report has %d events, expected 55", report.GetCounters()[0])
+	}
+	knownissue.ExpectFailure(t, "suspension-hides-slow-clock", violation, "has 58 events")
 }
 
 func TestConfirmedClockOffsetMovesNoEvent(t *testing.T) {
