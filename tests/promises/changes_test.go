@@ -61,7 +61,8 @@ func listChangeScenarios() (scenarios []scenario) {
 	// With one bridge excluded the other four have a total, and with two it is withheld.
 	withheld := newScenario("breakdowns_withheld_and_blocked", []expectation{expectExcluded(1), expectExcluded(2, 3), published},
 		fault{3, "relay-1", record.Kill, 1}, fault{7, "relay-4", record.Stop, 1}, fault{12, "relay-6", record.Replay, 0}, fault{23, "relay-2", record.Kill, 1},
-		fault{29, "relay-3", record.Blocked, 26},
+		// The block outlasts the extended deadline at 60 s. A shorter one lets the relay save its role.
+		fault{29, "relay-3", record.Blocked, 36},
 	).addBreakdowns(map[string]int{"role_totals": 2, "roles_below_threshold": 1, "blocked_relays": 1, "exact_intervals": 1})
 	withheld.expected[2] = expectUndecided(3)
 
