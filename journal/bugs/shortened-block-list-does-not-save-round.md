@@ -15,3 +15,5 @@
 **Cost.** A blocked relay asks about eight times per round, and repeats a report that is too small to need a grant. The round closes as soon as enough relays have reported, so it can still list some as `blocked` after the list is shortened.
 
 **Tests.** `TestShorterListSavesARoundWithAnAbsentRelay`. Six tests that expected the final refusal now require the text of this one, which only a committed block gives. Another model planted three faults (no block, no commit, a final refusal), and they caught each. A fourth showed that none required a final refusal any more, which `TestRefusalOfABlockedRelayIsFinalOnceItsShardIsClosed` now does.
+
+The scenario `breakdowns_withheld_and_blocked` ended its block during the deadline's extension, so the relay is now rightly included. Its block lasts 36 s instead of 26. A model that did not make that change planted ignored blocks, and a role that is published one relay below its threshold: the scenario failed with each.
