@@ -7,14 +7,14 @@ The last now runs with queues for small messages. Another model saw it fail with
 
 | Case that remains | Outcome | Cause |
 |---|---|---|
-| The same row at 52 kbit/s, if all three nodes restart within 6 s during the reports | 5 of 8 runs published, 234 to 312 s after the deadline. The round expires after 320 s. | Handshakes and joins take a minute. Polls then fail by chance, after which several nodes coordinate for good. |
+| The same row at 52 kbit/s, if all three nodes restart within 6 s during the reports | 5 of 8 runs published, 196 to 316 s after the deadline. The round expires after 320 s. | Handshakes and joins take a minute. The nodes then preempt each other at the shards, and each preemption moves a sum. |
 | 300 such relays whose links fall to 210 kbit/s, a sixth of the rate, with rounds and a `publish_timeout` of a minute | Every report, and a result in 3 of 7 runs; before, in none of 5 | The first descriptors leave with the window of the former rate, and half of the packets are lost. Near the expiry the relays' probes fill the link. |
 | Round trips of 2 s, with a round that expires 32 s after its end | No result. Round trips of 1 s suffice. | The seal, the report and the closing need more round trips in sequence. |
 | 3,000 relays, a grace period of 20 s, and nodes with under a tenth of a core | [Nearly every report, and no result](saturated-tally-gets-handshakes.md). This was not run again. | The waiting relays' requests take most of the CPU time. |
 | Twelve nodes at 1 Mbit/s where `plan` states 1.4, with over 120 faults in 8 rounds of 20 s: seeds 7305, 7315 and 7321 of `-change-seeds` | A closing that begins a grace period before the expiry can end up to 6 s after it. The round is `unconfirmed` until then. A wiped node can show `redundancy_lost` for over 10 s. | The closing takes 8 to 13 s. A wiped node fetches each part from both siblings, and is sent ballots that it cannot use yet. The check's proxies give a single connection under half of the link's rate. Near an expiry several nodes close the round. |
 | A keeper's link on which the first vote outlasts a takeover's delay | With three nodes of the tally, the result follows an expiry that one node meets. | A node that has taken over [yields](tally-repeats-transfers.md) only after its first slow request, and not near the expiry. |
 
-Those seeds had four further causes, which are fixed: [fetches of the history](history-delays-join.md), [withheld descriptors](closing-withholds-descriptor.md), [repeated requests for a proposal](tally-repeats-transfers.md) and [a false reason](reason-denies-fetched-result.md). One or two of the three seeds still failed in each of three runs during and after those fixes, and one in a run before them. None had a wrong total, or excluded a relay that the check requires. On busy cores all three fail.
+Those seeds had four further causes, which are fixed: [fetches of the history](history-delays-join.md), [withheld descriptors](closing-withholds-descriptor.md), [repeated requests for a proposal](tally-repeats-transfers.md) and [a false reason](reason-denies-fetched-result.md). One or two of the three seeds still failed in each of three runs during those fixes, and one in a run before them. None had a wrong total, or excluded a relay that the check requires. On busy cores all three fail.
 
 The shipped schedule has a grace period of 900 such round trips, and 20 hours until the expiry.
 
