@@ -9,4 +9,4 @@
 
 **Lead.** In the last case the two nodes ignore the third until an operator acts. Whether `status` gives the right action there was not checked.
 
-**Test.** Those seeds of `TestSchedules`.
+**Test.** Those seeds of `TestSchedules`. Another model planted a restored node that cannot sign the file in use, and `TestRunbooksWorkWithABackupThatPrecedesAChange` still failed.
