@@ -32,7 +32,7 @@ Each figure is one run, on four cores that ran up to 20 rows at once. They are 4
 
 Every result was exact and included every relay. The row without one was published in 5 of 8 runs, after 234 to 312 s, so it misses the goal. Before those rules its network had no result without the restarts either.
 
-The other 48 rows with up to 300 relays ran once each at 4427fee1, up to 16 at once on two to four cores. All were exact, and included every relay. So 95 of the 150 rows have run, and the rest have 1,500 relays or more.
+The other 48 rows with up to 300 relays, and two with 1,500, ran once each at 4427fee1, up to 16 at once on two to four cores. All were exact, and included every relay. So 97 of the 150 rows have run, and the rest have 1,500 relays or more.
 
 | Relays | Reports | Factor 0.5 | 1 | 2 | 8 |
 |---|---|---|---|---|---|
@@ -42,6 +42,7 @@ The other 48 rows with up to 300 relays ran once each at 4427fee1, up to 16 at o
 | 20 | Small | R 81, D 36 | 13, D 13 | 7, R 7 | R 2, D 3 |
 | 100 | Small | 11, R 44 | R 6, D 6 | 3, D 4 | 2, R 1 |
 | 300 | Small | 6, D 12 | 4, R 4 | R 2, D 2 | 1, D 2 |
+| 1,500 | Small |  | R 2 | D 1 |  |
 
 The row that misses the goal is no better after [fewer repeated transfers](bugs/tally-repeats-transfers.md): 5 of 8 runs published, after 196 to 316 s, against 5 of 9 further runs of 5b3800ca.
 
