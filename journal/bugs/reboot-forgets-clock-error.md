@@ -6,7 +6,7 @@
 
 **Cause.** A heartbeat's date was corrected only by earlier readings of its own boot. So the first heartbeats of a boot had no correction, and one of them became the cut.
 
-**Fix.** The boot's first reading corrects the heartbeats before it. They wait for that reading, for up to 10 s after the relay's start. Without it, the reboot remains a step of the clock that no reading has confirmed, and counts against `max_source_gap`.
+**Fix.** The boot's first reading corrects the heartbeats before it. They wait for that reading, for up to 10 s after the relay's start, or until its stop. Without it, the reboot remains a step of the clock that no reading has confirmed, and counts against `max_source_gap`.
 
 **A wrong guess.** At first only a clock that had been wrong in the previous boot caused the wait. Another model then showed the same loss with a clock that is wrong from the boot on.
 
