@@ -22,3 +22,14 @@
 **The checks.** The simulation excused every round that a clock step could reach. It now excuses only a clock that is wrong at a boundary. It also reboots batch relays, moves a relay with its directory to a machine with an uptime and a wrong clock, boots with a wrong clock after a power loss, compares a batch's round with the true time of its commit, and requires a cause for each dispute. That alone found nothing in 400 schedules of the old code, because a random fault nearly always touches a boundary of a short round. With two faults that stay inside a round, 200 schedules had 13 wrong totals and 9 other violations before the fix, and none after it. The simulation still has no undated source and no `interval`; the relay's own tests have those. The promise check likewise requires a relay whose only fault is a clock that is wrong inside the round. Its scenario `machines_reboot` gives each machine a new boot ID and uptime.
 
 **Under random faults**, with the seal's layer and the rules for sustained readings and late cuts, two new seeds had no wrong total and no false dispute in 5,022 relay-rounds on real processes, half of them with an `interval`. The checker flagged one exclusion. That relay had booted just after the boundary with a clock that was 400 days behind for longer than `max_source_gap`, so the exclusion was right.
+
+The same load ran again while the rules for [restarts](bugs/revert-before-a-reboot.md) and [copies](bugs/restarted-copy-sends-no-notice.md) changed, on 3 cores. No run had a wrong total or a false dispute.
+
+| Commit | Setting | Relay-rounds | Unexplained exclusions |
+|---|---|---|---|
+| fe0e1901 | `max_source_gap` of 10 s instead of 6 s | 1,002 | 0 |
+| 40a893f8 | | 2,520 | 18 |
+| 0679cfb4 | With an `interval` | 1,800 | 1 |
+| 5137cc8c | | 1,302 | 0 |
+
+The 18 were in three consecutive rounds, and 16 of them were relays without a batch in the same round. That fits a stall of the shared disk, which was not measured; the later runs used a tmpfs. The one was an undated source that was over 0.5 s late at a boundary. Tests shared the cores in the first three runs. None of the 19 was replayed.
