@@ -43,3 +43,7 @@ aa21d6e5 and 5b3800ca ran in the same way. Every round was exact, with the same 
 | CPU time of the whole run, in seconds | 611, 505, 495 | 724, 694, 705 |
 
 The turnaround is that of be5d2563, so these changes added no measurable cost.
+
+## With the tally's erasure of its stacks
+
+aa21d6e5 and 22034132 ran in the same way. Every round was exact, and the second had the same 6,110 relays. The whole run's CPU time was 585, 509 and 512 s at aa21d6e5, and 746, 736 and 746 s at 22034132. That is about 5% more than at 5b3800ca. The turnaround and the events per second were not recorded.

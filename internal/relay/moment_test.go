@@ -58,6 +58,21 @@ func TestClockOffsetMovesNoEventAfterAReboot(t *testing.T) {
 	}
 }
 
+// The clock is 8 s ahead from the boot on, and the tally's first answer takes 13 s.
+func TestBootWithoutATimelyReadingMovesNoEvent(t *testing.T) {
+	f := newFixture(t, oneSource).setAllowance(14 * time.Second)
+	f.reboot(f.startDaemon(), 50, 51, 8*time.Second)
+	f.isCutOff = true
+	f.advanceTo(64)
+	f.isCutOff = false
+	f.advanceTo(72)
+	var violation error
+	if report := f.readReport(0); report.IsAllocated() && report.GetCounters()[0] != 59 {
+		violation = fmt.Errorf("the report has %d events, expected 59", report.GetCounters()[0])
+	}
+	knownissue.ExpectFailure(t, "boot-without-reading-moves-events", violation, "has 51 events")
+}
+
 func TestSlowClockJustBeforeABootsFirstReadingMovesNoEvent(t *testing.T) {
 	f := newFixture(t, oneSource).setAllowance(14 * time.Second)
 	f.reboot(f.startDaemon(), 59, 61.3, -8*time.Second)
