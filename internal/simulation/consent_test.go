@@ -146,7 +146,8 @@ func TestRoundsThatAwaitConsentsShareOneRequestRate(t *testing.T) {
 			s.runAt(13*time.Second, func() { s.collectors[1].nodes[0].stop(20*time.Second, false) })
 			s.callHooks = append(s.callHooks, func(c *call, response protocol.Message) bool {
 				if report, isReport := c.request.(*protocol.Report); isReport && response == nil && convertTick(report.Round) == s.schedule.RoundDuration {
-					s.runAfter(0, func() { c.caller.pause(3 * time.Second) })
+					// The pause must outlast the first second of polls, which can begin 2.5 s after the report.
+					s.runAfter(0, func() { c.caller.pause(5 * time.Second) })
 				}
 				if _, isConsent := c.request.(*protocol.ConsentRequest); isConsent && response == nil && c.caller.host == s.collectors[0].nodes[0] {
 					requestTimes = append(requestTimes, s.now)
