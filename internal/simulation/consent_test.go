@@ -139,18 +139,28 @@ func TestRelaysThatFailAfterTheirReportsConsentOnTheirReturn(t *testing.T) {
 func TestRoundsThatAwaitConsentsShareOneRequestRate(t *testing.T) {
 	// One poll of four siblings in each of the two rounds can fall on both ends of a second.
 	const maxRequestCount = 100 + 2*4
+	const returnTime = 38 * time.Second
 	for _, nodeCount := range []int{3, 5} {
 		var requestTimes []time.Duration
+		confirmedRounds, polledRounds := map[*host]int{}, map[protocol.RoundID]bool{}
 		plan := func(s *simulator) {
 			s.setHorizon(3)
 			s.runAt(13*time.Second, func() { s.collectors[1].nodes[0].stop(20*time.Second, false) })
 			s.callHooks = append(s.callHooks, func(c *call, response protocol.Message) bool {
-				if report, isReport := c.request.(*protocol.Report); isReport && response == nil && convertTick(report.Round) == s.schedule.RoundDuration {
-					// The pause must outlast the first second of polls, which can begin 2.5 s after the report.
-					s.runAfter(0, func() { c.caller.pause(5 * time.Second) })
+				// A pause before both confirmations would delay one round's polls until the relays return.
+				if _, isConfirmation := response.(*protocol.Confirmation); isConfirmation && s.now < returnTime {
+					if report, isReport := c.request.(*protocol.Report); isReport {
+						confirmedRounds[c.caller.host] |= 1 << (convertTick(report.Round) / s.schedule.RoundDuration)
+						if confirmedRounds[c.caller.host] == 0b11 {
+							s.runAfter(0, func() { c.caller.pause(returnTime - s.now) })
+						}
+					}
 				}
-				if _, isConsent := c.request.(*protocol.ConsentRequest); isConsent && response == nil && c.caller.host == s.collectors[0].nodes[0] {
+				if request, isConsent := c.request.(*protocol.ConsentRequest); isConsent && response == nil && c.caller.host == s.collectors[0].nodes[0] {
 					requestTimes = append(requestTimes, s.now)
+					if s.now < returnTime-time.Second {
+						polledRounds[request.Round] = true
+					}
 				}
 				return false
 			})
@@ -158,6 +168,9 @@ func TestRoundsThatAwaitConsentsShareOneRequestRate(t *testing.T) {
 		s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "consent rate", layout: newSmallLayout(nodeCount, 1, 1), plan: plan}})
 		if rounds := s.observations.rounds; s.violation != "" || rounds[0].result == nil || rounds[1].result == nil {
 			t.Fatalf("with %d nodes the violation is %q, expected none and the results of two rounds", nodeCount, s.violation)
+		}
+		if len(polledRounds) != 2 {
+			t.Fatalf("node 0 of %d polls for %d rounds a second before the relays return, expected 2", nodeCount, len(polledRounds))
 		}
 		peakCount := 0
 		for index, sentAt := range requestTimes {
