@@ -8,6 +8,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -17,6 +18,11 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/tests/harness"
+)
+
+var (
+	idleStateLine   = regexp.MustCompile(`(?m)^State:\s+[ST] `)
+	switchCountLine = regexp.MustCompile(`ctxt_switches:.*`)
 )
 
 // region is a contiguous part of a process's memory, or a file, or other output.
@@ -88,7 +94,9 @@ func readProcess(processID int) (snapshot, error) {
 			if entries[(address-start)/pageSize*8+7]>>6 == 0 {
 				continue
 			}
-			if _, err := memory.ReadAt(page, address); err != nil {
+			if _, err := memory.ReadAt(page, address); errors.Is(err, unix.EIO) {
+				continue // The process has unmapped the page meanwhile, as for a thread that has ended.
+			} else if err != nil {
 				return nil, err
 			}
 			if bytes.Equal(page, zeroPage) {
@@ -127,8 +135,7 @@ func captureProcess(t *testing.T, processID int) snapshot {
 	return before
 }
 
-// captureChildren reads the memory of the child processes of a process. It omits those that end meanwhile.
-func captureChildren(t *testing.T, processID int) (result snapshot) {
+func listChildren(t *testing.T, processID int) (childIDs []int) {
 	t.Helper()
 	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", processID))
 	assert.RequireNoError(t, err)
@@ -137,19 +144,58 @@ func captureChildren(t *testing.T, processID int) (result snapshot) {
 		for field := range strings.FieldsSeq(string(list)) {
 			childID, err := strconv.Atoi(field)
 			assert.RequireNoError(t, err)
-			memory, err := readProcess(childID)
-			if errors.Is(err, fs.ErrPermission) {
-				t.Fatal(err)
-			}
-			result = append(result, memory...)
+			childIDs = append(childIDs, childID)
 		}
+	}
+	return childIDs
+}
+
+// captureChildren reads the memory of the child processes of a process. It omits those that end meanwhile.
+func captureChildren(t *testing.T, processID int) (result snapshot) {
+	t.Helper()
+	for _, childID := range listChildren(t, processID) {
+		memory, err := readProcess(childID)
+		if errors.Is(err, fs.ErrPermission) {
+			t.Fatal(err)
+		}
+		result = append(result, memory...)
 	}
 	return result
 }
 
-// captureMemory reads the memory of a node and of its child processes.
+// readThreadStates returns the context switch counts of the threads of a process and its children, and whether each is sleeping or
+// stopped. A thread that waits for a core or for the disk is neither.
+func readThreadStates(t *testing.T, processID int) (switchCounts string, isIdle bool) {
+	for _, id := range append(listChildren(t, processID), processID) {
+		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", id))
+		assert.RequireNoError(t, err)
+		for _, path := range paths {
+			status, _ := os.ReadFile(path) // The thread may have ended, which is activity too.
+			if !idleStateLine.Match(status) {
+				return "", false
+			}
+			switchCounts += fmt.Sprintf("%s %s\n", path, switchCountLine.FindAll(status, -1))
+		}
+	}
+	return switchCounts, true
+}
+
+// waitUntilIdle returns once a process and its children have finished the work that they have begun. Two equal readings show that all
+// threads were idle at one moment. After the timeout, the search decides.
+func waitUntilIdle(t *testing.T, processID int) {
+	_ = harness.WaitUntil(waitTimeout, "the process is idle", func() bool {
+		first, wasIdle := readThreadStates(t, processID)
+		second, isIdle := readThreadStates(t, processID)
+		return wasIdle && isIdle && first == second
+	})
+}
+
+// captureMemory reads the memory of a node and of its child processes. What a test observes, such as a reply or an unlinked file, can
+// precede the erasure by a few instructions, between which the kernel may suspend the thread. So it first waits until the node is idle.
+// That does not wait for an erasure by a timer.
 func captureMemory(t *testing.T, node *harness.Node) snapshot {
 	t.Helper()
+	waitUntilIdle(t, node.GetProcessID())
 	return append(captureProcess(t, node.GetProcessID()), captureChildren(t, node.GetProcessID())...)
 }
 

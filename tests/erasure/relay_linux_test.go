@@ -158,9 +158,8 @@ func (f *fixture) searchObservations(t *testing.T, r *relay, w *workload, keys [
 		// The layers of earlier checkpoints stay secret too.
 		secrets = append(secrets, f.listCheckpointSecrets(t, keys, o, noise)...)
 		if o.memory != nil {
-			// The relay erases a frame's replies just after it has written them, so an image can still have those of the latest.
-			if o.frameCount > 1 {
-				expectAbsent(t, "memory "+o.description, o.memory, secret{"a frame's size, line index or checksum", slices.Concat(r.source.frameValues[:o.frameCount-1]...)})
+			if o.frameCount > 0 {
+				expectAbsent(t, "memory "+o.description, o.memory, secret{"a frame's size, line index or checksum", slices.Concat(r.source.frameValues[:o.frameCount]...)})
 			}
 			expectAbsent(t, "memory "+o.description, o.memory, slices.Concat(secrets, listOtherStateSecrets(states, observations, states[index]))...)
 		}

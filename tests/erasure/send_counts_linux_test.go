@@ -22,22 +22,25 @@ import (
 	"github.com/kalvane/kalcount/tests/harness/producer"
 )
 
-// eventCount and its size are numbers that memory does not have by chance, unlike small ones, round ones and addresses of code.
-const eventCount = 150_247
+// eventCounts and their sizes are numbers that memory rarely has by chance, unlike small ones, round ones and addresses of code. A 64-bit
+// word can still equal one, such as a duration in the runtime's statistics. A derived word follows the input, so it is found for both counts.
+var eventCounts = []int{150_247, 137_803}
 
 // countingRelay gives receipts but no acknowledgments, as a relay does in an outage of the collectors. It records each value that
 // shows the events which it has received.
 type countingRelay struct {
-	mutex sync.Mutex
+	expectedCount int
+	mutex         sync.Mutex
 	// idleFrameCount is the number of frames since the last one with events.
 	eventCount, idleFrameCount int
-	secrets                    []secret
+	textSecrets, wordSecrets   []secret
 }
 
 func (r *countingRelay) addSecret(name string, value int) {
 	word, text := binary.LittleEndian.AppendUint64(nil, uint64(value)), strconv.Itoa(value)
 	if len(text) >= wordSize-len(",]") {
-		r.secrets = append(r.secrets, secret{name + " " + text, [][]byte{word, []byte("," + text + "]"), []byte(":" + text + ",")}})
+		r.textSecrets = append(r.textSecrets, secret{name + " " + text, [][]byte{[]byte("," + text + "]"), []byte(":" + text + ",")}})
+		r.wordSecrets = append(r.wordSecrets, secret{name + " " + text, [][]byte{word}})
 	}
 }
 
@@ -57,12 +60,12 @@ func (r *countingRelay) serveConnection(connection net.Conn) {
 				r.idleFrameCount = 0
 				_, _ = connection.Write(stream.Append(nil, stream.EventError{Sequence: h.Sequence - 1, Line: int64(lineCount - 1), Cause: "invalid"}))
 			}
-			if lineCount > 0 && r.eventCount == eventCount {
+			if lineCount > 0 && r.eventCount == r.expectedCount {
 				r.addSecret("the total size", totalSize)
 				r.addSecret("the log's size", totalSize+len(line))
 				r.addSecret("the total event count", r.eventCount)
 			}
-			if lineCount == eventCount {
+			if lineCount == r.expectedCount {
 				checksum, _ := strconv.Atoi(string(line[bytes.LastIndexByte(line, ',')+1 : len(line)-2]))
 				r.addSecret("the frame's CRC", checksum)
 				r.addSecret("the frame's size", frameSize)
@@ -83,42 +86,57 @@ func (r *countingRelay) serveConnection(connection net.Conn) {
 func TestSendKeepsNothingDerivedFromReceivedFrames(t *testing.T) {
 	t.Parallel()
 	requirePtraceCapability(t)
-	events := bytes.Repeat([]byte(`{"type":"exit_circuit"}`+"\n"), eventCount)
 	for _, arguments := range []string{"--continuous", "--continuous -- cat", "--follow -", "--follow log", "--follow rotated"} {
 		t.Run(arguments, func(t *testing.T) {
-			socketPath := streamtest.NewRelay(t).SocketPath
-			listener, err := net.Listen("unix", socketPath)
-			assert.RequireNoError(t, err)
-			defer listener.Close()
-			command := exec.CommandContext(t.Context(), harness.GetBinaries(t).Kalcount, strings.Fields("send --socket "+socketPath+" "+arguments)...)
-			command.Dir = t.TempDir()
-			input, err := command.StdinPipe()
-			assert.RequireNoError(t, err)
-			assert.RequireNoError(t, command.Start())
-			t.Cleanup(func() { _ = command.Wait() })
-			connection, err := listener.Accept()
-			assert.RequireNoError(t, err)
-			relay := &countingRelay{}
-			go relay.serveConnection(connection)
-
-			writeHeartbeat := writeEvents(t, command, input, socketPath, events)
-			var locations map[string]string
-			err = harness.WaitUntil(waitTimeout, "the derived values are erased", func() bool {
-				time.Sleep(time.Second)
-				writeHeartbeat()
-				relay.mutex.Lock()
-				secrets, isIdle := relay.secrets, relay.eventCount == eventCount && relay.idleFrameCount > 1
-				relay.mutex.Unlock()
-				if isIdle {
-					locations = captureProcess(t, command.Process.Pid).findSecrets(secrets)
+			for index, eventCount := range eventCounts {
+				texts, words := findDerivedValues(t, arguments, eventCount)
+				if len(texts) > 0 || len(words) > 0 && index == len(eventCounts)-1 {
+					t.Fatalf("%v after %d events: found %q and %q", waitTimeout, eventCount, texts, words)
+				} else if len(words) == 0 {
+					return
 				}
-				return isIdle && len(locations) == 0
-			})
-			if err != nil {
-				t.Errorf("%v: found %q", err, locations)
+				t.Logf("repeating with another number of events than %d: found %q", eventCount, words)
 			}
 		})
 	}
+}
+
+// findDerivedValues runs send, and returns the locations of the values that it has not erased within waitTimeout.
+func findDerivedValues(t *testing.T, arguments string, eventCount int) (texts, words map[string]string) {
+	socketPath := streamtest.NewRelay(t).SocketPath
+	listener, err := net.Listen("unix", socketPath)
+	assert.RequireNoError(t, err)
+	defer listener.Close()
+	command := exec.CommandContext(t.Context(), harness.GetBinaries(t).Kalcount, strings.Fields("send --socket "+socketPath+" "+arguments)...)
+	command.Dir = t.TempDir()
+	input, err := command.StdinPipe()
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	connection, err := listener.Accept()
+	assert.RequireNoError(t, err)
+	relay := &countingRelay{expectedCount: eventCount}
+	go relay.serveConnection(connection)
+
+	writeHeartbeat := writeEvents(t, command, input, socketPath, bytes.Repeat([]byte(`{"type":"exit_circuit"}`+"\n"), eventCount))
+	var isIdle bool
+	err = harness.WaitUntil(waitTimeout, "the derived values are erased", func() bool {
+		time.Sleep(time.Second)
+		writeHeartbeat()
+		relay.mutex.Lock()
+		textSecrets, wordSecrets := relay.textSecrets, relay.wordSecrets
+		isIdle = relay.eventCount == eventCount && relay.idleFrameCount > 1
+		relay.mutex.Unlock()
+		if isIdle {
+			memory := captureProcess(t, command.Process.Pid)
+			texts, words = memory.findSecrets(textSecrets), memory.findSecrets(wordSecrets)
+		}
+		return isIdle && len(texts)+len(words) == 0
+	})
+	if !isIdle {
+		t.Fatalf("%v: the relay has not received %d events and two further frames", err, eventCount)
+	}
+	return texts, words
 }
 
 // writeEvents gives events to the form of send that command is, and returns what its daemon does each second. A log is deleted

@@ -15,7 +15,7 @@ import (
 
 var (
 	checksumPattern   = regexp.MustCompile(`},\d{7,}]`)
-	frameReplyPattern = regexp.MustCompile(`"received",\d+|"line":\d+`)
+	frameReplyPattern = regexp.MustCompile(`"received",\d+]|"line":\d+,`)
 )
 
 // source sends a relay one frame for each second, when the test says so. To the relay, a late frame is a backlog.
