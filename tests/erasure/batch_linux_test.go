@@ -17,17 +17,19 @@ import (
 var batchIDPattern = regexp.MustCompile(`"batch_id":"[^"]*([0-9a-f]{16})"`)
 
 // commitBatch returns the digits of the RANDOM part of the ID of a confirmed, empty batch.
-func commitBatch(t *testing.T, r *relay) []byte {
+func (f *fixture) commitBatch(t *testing.T, r *relay) []byte {
 	connection, err := net.Dial("unix", r.GetEventSocket())
 	assert.RequireNoError(t, err)
 	defer connection.Close()
 	replies := bufio.NewReader(connection)
 	var received []byte
 	for _, line := range []string{`["hello",{"version":2,"batch":true,"batch_confirmation":true}]`, `["commit"]`, `["confirm"]`} {
-		_, err = connection.Write([]byte(line + "\n"))
-		assert.RequireNoError(t, err)
-		reply, _ := replies.ReadBytes('\n') // The relay answers the last line by closing the connection.
+		_, _ = connection.Write([]byte(line + "\n")) // The replies show a failure.
+		reply, _ := replies.ReadBytes('\n')          // The relay answers the last line by closing the connection.
 		received = append(received, reply...)
+	}
+	if !time.Now().Before(f.round.Times.GetEndTime()) {
+		t.Skip("the round has ended before the last batch")
 	}
 	match := batchIDPattern.FindSubmatch(received)
 	if match == nil || !bytes.Contains(received, []byte("committed")) {
@@ -39,15 +41,20 @@ func commitBatch(t *testing.T, r *relay) []byte {
 // The relay keeps each ID once, among random ones. Any further copy would tell it from those, and so give the number of batches.
 func TestRelayKeepsNoSecondCopyOfABatchID(t *testing.T) {
 	t.Parallel()
+	repeatWhileSkipped(t, defaultRoundDuration, checkCopiesOfBatchIDs)
+}
+
+func checkCopiesOfBatchIDs(t *testing.T, roundDuration time.Duration) {
 	// captureMemory takes two images.
 	const batchCount, imageCount, erasureTimeout = 40, 2, 30 * time.Second
-	r := startFixture(t, 2*time.Minute, 1).relays[0]
+	f := startNetwork(t, harness.Options{RelayCount: relayCount, Measurement: measurementText, RoundDuration: roundDuration, PublishTimeout: longPublishTimeout})
+	r := f.relays[0]
 	r.getSource(t).closeFrame()
 	// Without a source, the relay creates no further layer, after which it would collect its garbage too.
 	assert.RequireNoError(t, r.source.connection.Close())
 	var ids [][]byte
 	for range batchCount {
-		ids = append(ids, commitBatch(t, r))
+		ids = append(ids, f.commitBatch(t, r))
 	}
 	var copiedCount, keptCount int
 	err := harness.WaitUntil(erasureTimeout, "the erasure of the copies", func() bool {

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	waitTimeout = time.Minute
+	waitTimeout          = time.Minute
+	defaultRoundDuration = 6 * time.Second
 	// longPublishTimeout is for a test that needs no expiry, after which the keepers have no secret for a positive control.
 	longPublishTimeout = 10 * time.Minute
 )
@@ -81,16 +82,23 @@ func startFixture(t *testing.T, publishTimeout time.Duration, keeperNodeCount in
 // runUntilExpiry runs a test that waits for its round's expiry. An attempt whose positive controls have not ended by then shows nothing
 // about the product, so it is skipped, and the next one has twice the publishTimeout.
 func runUntilExpiry(t *testing.T, publishTimeout time.Duration, keeperNodeCount int, test func(*testing.T, *fixture)) {
+	repeatWhileSkipped(t, publishTimeout, func(t *testing.T, publishTimeout time.Duration) {
+		f := startFixture(t, publishTimeout, keeperNodeCount)
+		f.isRepeatable = true
+		test(t, f)
+	})
+}
+
+// repeatWhileSkipped doubles duration after each attempt that skips itself because its set-up has outlasted that.
+func repeatWhileSkipped(t *testing.T, duration time.Duration, attempt func(*testing.T, time.Duration)) {
 	requirePtraceCapability(t)
-	for isSkipped := true; isSkipped; publishTimeout *= 2 {
-		if publishTimeout > longPublishTimeout {
-			t.Fatalf("the positive controls have outlasted a publish_timeout of %v", publishTimeout/2)
+	for isSkipped := true; isSkipped; duration *= 2 {
+		if duration > longPublishTimeout {
+			t.Fatalf("the set-up has outlasted %v", duration/2)
 		}
-		t.Run(publishTimeout.String(), func(t *testing.T) {
+		t.Run(duration.String(), func(t *testing.T) {
 			defer func() { isSkipped = t.Skipped() && !t.Failed() }()
-			f := startFixture(t, publishTimeout, keeperNodeCount)
-			f.isRepeatable = true
-			test(t, f)
+			attempt(t, duration)
 		})
 	}
 }
@@ -106,11 +114,11 @@ func (f *fixture) requireUnexpiredRound(t *testing.T) {
 	}
 }
 
-// startNetwork sets the round's duration in options, and the default number of keepers and grace period.
+// startNetwork sets the default number of keepers, round duration and grace period in options.
 func startNetwork(t *testing.T, options harness.Options) *fixture {
 	requirePtraceCapability(t)
 	options.KeeperCount = cmp.Or(options.KeeperCount, 2)
-	options.RoundDuration = 6 * time.Second
+	options.RoundDuration = cmp.Or(options.RoundDuration, defaultRoundDuration)
 	options.ReportGrace = cmp.Or(options.ReportGrace, time.Second)
 	options.HasDaemons = true
 	f := &fixture{Network: harness.NewNetwork(t, options)}
