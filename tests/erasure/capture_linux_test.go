@@ -181,9 +181,10 @@ func readThreadStates(t *testing.T, processID int) (switchCounts string, isIdle 
 }
 
 // waitUntilIdle returns once a process and its children have finished the work that they have begun. Two equal readings show that all
-// threads were idle at one moment. After the timeout, the search decides.
+// threads were idle at one moment. An overloaded machine may have no such moment, and the search then follows idleTimeout.
 func waitUntilIdle(t *testing.T, processID int) {
-	_ = harness.WaitUntil(waitTimeout, "the process is idle", func() bool {
+	const idleTimeout = 3 * time.Second
+	_ = harness.WaitUntil(idleTimeout, "the process is idle", func() bool {
 		first, wasIdle := readThreadStates(t, processID)
 		second, isIdle := readThreadStates(t, processID)
 		return wasIdle && isIdle && first == second
