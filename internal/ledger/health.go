@@ -97,7 +97,7 @@ func (l *Ledger) listOwnProblems(now time.Time) (problems []node.Problem) {
 	addProblem(replacement != nil && !l.IsReplaced(), node.SettingsInvalid,
 		fmt.Sprintf("Other collectors list this keeper's nodes as %q, so another holder of its identity key has replaced this node.", replacement),
 		"If this keeper was resumed from a backup or a deposit, stop this node and delete its directory. Otherwise re-key the collector.")
-	addProblem(unconfirmed != nil && !awaitsSibling && !l.IsReplaced(), node.SettingsInvalid,
+	addProblem(unconfirmed != nil && !awaitsSibling && !l.hasInstalledReportedMembership() && !l.IsReplaced(), node.SettingsInvalid,
 		fmt.Sprintf("Other collectors list this keeper's nodes as %q, which this node's files do not confirm, so it runs no round.", unconfirmed),
 		"If this persists, stop the node, and restore it with --sibling for each other node. If an address is not yours, also re-key the collector.")
 	addProblem(unconfirmed == nil && !l.IsCaughtUp(protocol.RoundID(now.Unix())), node.CatchingUp,

@@ -83,6 +83,20 @@ func (l *Ledger) findUnconfirmedAddresses() []string {
 	return latest
 }
 
+// hasInstalledReportedMembership reports whether the disk holds the latest reported record or a later one, which the next reload adopts.
+func (l *Ledger) hasInstalledReportedMembership() bool {
+	loadMemberships := l.env.GetSettings().LoadMemberships
+	if loadMemberships == nil {
+		return false
+	}
+	installed, _ := loadMemberships() // An invalid file confirms nothing.
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	generations, now := l.GetGenerations(), l.env.Now().Unix()
+	own := generations.SelectMembership(l.key, now, installed...)
+	return own != nil && own.Verify(l.key) == nil && !generations.SelectMembership(l.key, now, l.reportedMemberships...).Supersedes(own)
+}
+
 // findReportedReplacement returns the addresses that other collectors list for this replicated keeper, if their record is later than
 // the adopted one and omits this node. The node goes on with its rounds, because a thief of one disk can sign that record.
 func (l *Ledger) findReportedReplacement() []string {

@@ -215,3 +215,33 @@ func TestUnconfirmedAddressesAreAProblemOnlyAfterTheSyncTimeout(t *testing.T) {
 		t.Errorf("the problems are %q, expected the reported addresses", problems)
 	}
 }
+
+func TestReportedAddressesAreNoProblemOnceTheyAreOnTheDisk(t *testing.T) {
+	c := newCluster(t, 3)
+	keeper, key := c.peers.Generations[0].Keepers[1], c.peers.GetKeeperKey(1)
+	generation := *c.peers.Generations[0]
+	generation.Keepers = slices.Clone(generation.Keepers)
+	generation.Keepers[1].OtherAddresses = nil
+	settings := c.peers.BuildSettings()
+	settings.Generations = network.Generations{&generation}
+	var installed network.Memberships
+	settings.LoadMemberships = func() (network.Memberships, error) { return installed, nil }
+	first := c.startNode(keeper.WithAddress("keeper-1/0"), 0, settings, nodetest.NewStore())
+
+	reported := network.SignMembership(key, 2, keeper.ListAddresses()[:2])
+	first.HandleSync(&protocol.SyncRequest{Membership: &protocol.CollectorMembership{Collector: keeper.PublicKey, Membership: reported}})
+	for _, step := range []struct {
+		installed    network.Memberships
+		problemCount int
+	}{
+		{nil, 1},
+		{network.Memberships{network.SignMembership(key, 1, keeper.ListAddresses()[:1])}, 1},
+		{network.Memberships{reported}, 0},
+		{network.Memberships{network.SignMembership(key, 3, keeper.ListAddresses())}, 0},
+	} {
+		installed = step.installed
+		if problems := first.listProblems(node.SettingsInvalid); len(problems) != step.problemCount {
+			t.Errorf("with the records %+v on the disk the problems are %q, expected %d", installed, problems, step.problemCount)
+		}
+	}
+}

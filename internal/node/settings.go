@@ -21,6 +21,8 @@ type Settings struct {
 	PendingSuccessor *network.Generation
 	// Memberships holds the installed records of this collector's nodes. The ledger may know later ones.
 	Memberships network.Memberships
+	// LoadMemberships, unless it is nil, reads those records from the disk. An added node can start before this one has reloaded them.
+	LoadMemberships func() (network.Memberships, error)
 	// Measurements and Rosters are the files that a collector approves, oldest approval first.
 	Measurements []Approved[*measurement.Measurement]
 	Rosters      []Approved[*Roster]

@@ -77,9 +77,15 @@ func NewWatcher(cfg *config.Config, key identity.PublicKey, logger *slog.Logger,
 	}
 	// Several nodes can share preloaded.
 	settings = new(*settings)
-	settings.IsStillApproved, settings.IsStillInstalled = w.directory.IsStillApproved, w.directory.IsStillInstalled
+	w.attachFileReaders(settings)
 	w.current.Store(settings)
 	return w, installed.CheckGenerations(cfg, settings.Generations, key)
+}
+
+// attachFileReaders lets settings show the commands that have exited since they were loaded.
+func (w *Watcher) attachFileReaders(settings *node.Settings) {
+	settings.IsStillApproved, settings.IsStillInstalled = w.directory.IsStillApproved, w.directory.IsStillInstalled
+	settings.LoadMemberships = w.directory.LoadMemberships
 }
 
 // GetSettings is node.Environment.GetSettings.
@@ -193,7 +199,7 @@ func (w *Watcher) loadChecked() (*node.Settings, error) {
 	previous := w.current.Load()
 	settings.AwaitsSiblings = awaitsSiblings
 	settings.GetCommandState = w.getCommandState
-	settings.IsStillApproved, settings.IsStillInstalled = w.directory.IsStillApproved, w.directory.IsStillInstalled
+	w.attachFileReaders(settings)
 	// Rounds still refer to the previous copy of a roster.
 	for index, approved := range settings.Rosters {
 		settings.Rosters[index].Content = cmp.Or(node.FindApproved(previous.Rosters, approved.Digest), approved.Content)
