@@ -1,4 +1,4 @@
-# After a successor with `--force`, `backup` gave advice that did not help
+# Open: after a successor with `--force`, `backup` exits with 1 for seven rounds
 
 **Found by** an independent model, testing the operator's tools.
 
@@ -10,4 +10,6 @@
 
 **Not changed.** The status stays 1, so the finder's script still fails. The archive may lack rounds, and [status 0 has hidden that before](new-collector-backup-hides-catch-up.md). The node cannot tell a former collector that is gone from one that is slow.
 
-**Test.** `TestBackupOfANewCollectorFailsDuringItsCatchUp`.
+**Not tried.** `backup` could succeed once every present collector has answered. A former collector that is only stopped can hold the sole copy of a round, which the archive would then lack without a sign.
+
+**Tests.** `TestBackupOfANewCollectorFailsDuringItsCatchUp` shows that `catching_up` fails the command. `TestSurvivorOfAForcedSuccessorEndsItsCatchUp` is expected to fail.
