@@ -86,24 +86,6 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	return network
 }
 
-// createTestDirectory returns a directory that is removed at the end of the test, unless that has failed. The path of
-// t.TempDir contains the test's name, and can exceed the length limit of a Unix socket's.
-func createTestDirectory(t testing.TB) string {
-	t.Helper()
-	directory, err := os.MkdirTemp("", "kalcount-")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		if t.Failed() {
-			t.Logf("files and logs are kept in %s", directory)
-		} else if err := os.RemoveAll(directory); err != nil {
-			t.Error(err)
-		}
-	})
-	return directory
-}
-
 func (n *Network) newNode(role, name string) *Node {
 	return &Node{Role: role, Name: name, Directory: filepath.Join(n.Directory, name), binary: n.Binaries.Kalcount}
 }

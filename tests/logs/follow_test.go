@@ -40,7 +40,11 @@ group_by = "relay"
 value_ranges = ["0-13"]
 `
 
-func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
+func TestMain(m *testing.M) {
+	// The logs stay on the disk, whose file system reuses inodes.
+	harness.StoreNodesInMemory()
+	os.Exit(harness.RunMain(m))
+}
 
 // followedLog is the log of one relay, with its writer and its follower.
 type followedLog struct {

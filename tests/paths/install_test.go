@@ -44,7 +44,10 @@ var execStartLine = regexp.MustCompile(`(?m)^ExecStart=(.*)$`)
 func TestDebianPackageRunsARoundWithTheCommandLinesOfItsUnits(t *testing.T) {
 	requireTools(t, "bash", "dpkg")
 	d := newDeployment(t)
-	harness.RunTool(t, d.Directory, filepath.Join(getRepository(t), "packaging", "build.sh"), "dist", "linux/"+runtime.GOARCH)
+	// The installation of nfpm queries a proxy even if every module is cached, so the module cache is the first proxy.
+	settings := strings.Split(harness.RunTool(t, "", "go", "env", "GOMODCACHE", "GOPROXY"), "\n")
+	proxySetting := "GOPROXY=file://" + settings[0] + "/cache/download," + settings[1]
+	harness.RunTool(t, d.Directory, "env", proxySetting, filepath.Join(getRepository(t), "packaging", "build.sh"), "dist", "linux/"+runtime.GOARCH)
 	packages, err := filepath.Glob(filepath.Join(d.Directory, "dist", "kalcount_*.deb"))
 	if err != nil || len(packages) != 1 {
 		t.Fatalf("build.sh wrote the packages %q (error %v), expected one", packages, err)

@@ -6,17 +6,23 @@ import (
 	"flag"
 	"os"
 	"os/exec"
+	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/kalvane/kalcount/tests/harness"
 )
 
+// networksPerCore limits the parallel tests, unless -parallel is given. A network averages 5% of a core, but all have their
+// bursts at the same round boundaries, and go test runs another package beside this one.
+const networksPerCore = 4
+
 func TestMain(m *testing.M) {
-	// The tests mostly wait for rounds, so all run at once on any number of cores, unless -parallel is given.
-	if err := flag.Set("test.parallel", "64"); err != nil {
+	if err := flag.Set("test.parallel", strconv.Itoa(networksPerCore*runtime.GOMAXPROCS(0))); err != nil {
 		panic(err)
 	}
+	harness.StoreNodesInMemory()
 	os.Exit(harness.RunMain(m))
 }
 
