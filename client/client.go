@@ -86,6 +86,9 @@ type Client struct {
 	background context.Context
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
+	// confinedTasks and confinedResults connect runConfined with serveConfinedTasks.
+	confinedTasks   chan func(*Client)
+	confinedResults chan struct{}
 
 	// The mutex of buffer guards the following fields, and those of delivery.
 	buffer sender.Buffer
@@ -123,6 +126,8 @@ func Open(socketPath string, options Options) (*Client, error) {
 	}
 	c.status = Status{Reason: "the relay has not answered", BatchID: options.BatchID}
 	c.background, c.stop = context.WithCancel(context.Background())
+	c.confinedTasks, c.confinedResults = make(chan func(*Client)), make(chan struct{}, 1)
+	c.goroutines.Go(c.serveConfinedTasks)
 	c.buffer.Lock()
 	defer c.buffer.Unlock()
 	if options.Batch {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"runtime/metrics"
 	"slices"
 	"strings"
 	"sync"
@@ -275,5 +276,21 @@ func TestSendDoesNotAllocatePerEvent(t *testing.T) {
 	c := openClient(t, streamtest.NewRelay(t), Options{})
 	if count := testing.AllocsPerRun(10_000, func() { _, _ = c.SendExitStream(443, 1234, 567) }); count > 0 {
 		t.Errorf("an event takes %v allocations, expected 0", count)
+	}
+}
+
+// The test is not parallel, because the metric covers the process.
+func TestGoroutineCountOfTheRuntimeDoesNotShowGuardConnections(t *testing.T) {
+	const eventCount = 10_000
+	c := openClient(t, streamtest.NewRelay(t), Options{})
+	samples := []metrics.Sample{{Name: "/sched/goroutines-created:goroutines"}}
+	metrics.Read(samples)
+	initialCount := samples[0].Value.Uint64()
+	for range eventCount {
+		_, err := c.SendGuardConnection(netip.MustParseAddr("192.0.2.1"))
+		assert.RequireNoError(t, err)
+	}
+	if metrics.Read(samples); samples[0].Value.Uint64()-initialCount > eventCount/2 {
+		t.Errorf("%d events have started %d goroutines, expected none of their own", eventCount, samples[0].Value.Uint64()-initialCount)
 	}
 }

@@ -128,7 +128,7 @@ func (p *producer) writeHeartbeat(now time.Time, isLast bool) {
 
 // checksumEvents must precede each Flush of the buffer. A CRC of many lines at once is several times faster.
 func (p *producer) checksumEvents() {
-	runConfined(func() { p.buffer.VisitUnflushedBytes(p.writer.AddEvents) })
+	p.runConfined(func(*Client) { p.buffer.VisitUnflushedBytes(p.writer.AddEvents) })
 }
 
 func (p *producer) flushEvents() {

@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/confine"
@@ -89,6 +88,10 @@ func (c *Client) reserveEvents(byteCount int) (tick int64, err error) {
 
 func (c *Client) appendLines(lines []byte) {
 	c.buffer.Append(lines)
+	c.flushIfDue()
+}
+
+func (c *Client) flushIfDue() {
 	// Below this size the client writes once a second, like an idle one, because each write affects the relay's timing.
 	// See journal/load-side-channels.md.
 	if c.buffer.CountUnflushedBytes() >= int64(min(sender.WriteBytes, c.options.BufferBytes/2)) {
@@ -142,28 +145,49 @@ func (c *Client) SendGuardConnection(address netip.Addr) (int64, error) {
 	if !address.IsValid() {
 		return 0, errors.New("address is the zero netip.Addr")
 	}
-	const maxLineBytes = 128
 	c.buffer.Lock()
 	defer c.buffer.Unlock()
-	tick, err := c.reserveEvents(maxLineBytes)
+	tick, err := c.reserveEvents(maxGuardLineBytes)
 	if err != nil {
 		return tick, err
 	}
 	// A captured argument would be copied to the heap, and not erased.
 	c.address = address.WithZone("")
-	runConfined(func() {
-		c.line = append(slices.Grow(c.line[:0], maxLineBytes), `{"type":"guard_connection","client":"`...)
-		c.line = append(c.address.AppendTo(c.line), "\"}\n"...)
-		c.appendLines(c.line)
-		clear(c.line)
-		c.address = netip.Addr{}
-	})
+	c.runConfined((*Client).appendGuardConnection)
+	c.flushIfDue()
 	return tick, nil
 }
 
-// runConfined is confine.Run on another goroutine, because that would grow the stack of each of a daemon's callers to 64 KiB.
-func runConfined(process func()) {
-	var goroutine sync.WaitGroup
-	goroutine.Go(func() { confine.Run(process) })
-	goroutine.Wait()
+const maxGuardLineBytes = 128
+
+func (c *Client) appendGuardConnection() {
+	c.line = append(slices.Grow(c.line[:0], maxGuardLineBytes), `{"type":"guard_connection","client":"`...)
+	c.line = append(c.address.AppendTo(c.line), "\"}\n"...)
+	c.buffer.Append(c.line)
+	clear(c.line)
+	c.address = netip.Addr{}
+}
+
+// runConfined is confine.Run on the goroutine of serveConfinedTasks, because that would grow the stack of each of a daemon's callers to
+// 64 KiB. The caller holds the buffer's mutex, and task must not call runConfined.
+func (c *Client) runConfined(task func(*Client)) {
+	select {
+	case c.confinedTasks <- task:
+		<-c.confinedResults
+	case <-c.background.Done():
+		confine.Run(func() { task(c) })
+	}
+}
+
+// serveConfinedTasks lasts as long as the client, because the runtime counts the goroutines that a process has started.
+func (c *Client) serveConfinedTasks() {
+	for {
+		select {
+		case task := <-c.confinedTasks:
+			confine.Run(func() { task(c) })
+			c.confinedResults <- struct{}{}
+		case <-c.background.Done():
+			return
+		}
+	}
 }
