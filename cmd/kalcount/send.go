@@ -145,7 +145,7 @@ func newSendCommand() *cobra.Command {
 	flags.BoolVar(&s.usesPipe, "pipe", false, "with --continuous -- COMMAND: give a daemon that flushes each event a pipe, which several processes can share")
 	flags.StringVar(&s.sourceName, "source", "", "with --continuous: the daemon's `NAME` among the relay's sources (default: an unused one)")
 	flags.StringSliceVar(&s.eventTypes, "event-types", nil, "with --continuous: the `TYPES` that the daemon reports (default: all)")
-	flags.StringVar(&s.batchID, "batch-id", "", "repeat the batch that may have committed under this `ID`")
+	flags.StringVar(&s.batchID, "batch-id", "", "repeat, with the same events, the batch that may have committed under this `ID`")
 	flags.StringVar(&s.batchIDPath, "batch-id-file", "", "save the batch's ID in the new file `PATH` before the commit")
 	flags.DurationVar(&s.timeout, "timeout", time.Minute, "longest wait for the relay: to take a batch, and to confirm the last event")
 	flags.Duration("max-lag", 0, "ignored")

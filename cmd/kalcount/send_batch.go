@@ -54,10 +54,7 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 	defer runfile.TouchDirectory(s.socketPath)
 	hasOwnID, givenID := s.batchIDPath != "" || s.batchID != "", s.batchID
 	attempt, err := s.openAttempt(input)
-	if errors.Is(err, runfile.ErrCommitted) {
-		fmt.Fprintf(s.stderr, "%s: repeating nothing, because %v; to count it again, touch it\n", s.inputName, err)
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	} else if attempt != nil {
 		defer attempt.Close()
@@ -77,6 +74,9 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 		// Rejected lines are no failure, because the exit status 1 asks for the batch again.
 		if s.rejectionToken.Load() != 0 {
 			fmt.Fprintf(s.stderr, "%s: committed, but the relay rejected at least one line\n", s.inputName)
+		}
+		if givenID != "" {
+			fmt.Fprintf(s.stderr, "%s: --batch-id counts once: if an earlier attempt has committed it, events added since are not counted\n", s.inputName)
 		}
 		s.log.FlushEntries()
 		s.stderr.flushBriefly()
@@ -194,13 +194,13 @@ func (s *eventSender) explainUnsentBatch(err error) error {
 		const format = "--batch-id-file %s: %w; if it exists, repeat the batch with the ID in it as --batch-id"
 		return exitError{fmt.Errorf(format, s.batchIDPath, errIDFileChanged), undecidedExitStatus}
 	case s.batchID != "" && s.isIDSaved.Load():
-		const format = "%s: %w\nrepeat this command as it is, or after a change of the file with --batch-id %s " + deadlineAdvice
+		const format = "%s: %w\nrepeat this command with the unchanged file, or with the same events and --batch-id %s " + deadlineAdvice
 		return exitError{fmt.Errorf(format, s.inputName, err, s.batchID), undecidedExitStatus}
 	case s.batchID != "" && s.batchIDPath == "":
-		const format = "%s: %w\nrepeat this command with --batch-id %s " + deadlineAdvice
+		const format = "%s: %w\nrepeat this command with the same events and --batch-id %s " + deadlineAdvice
 		return exitError{fmt.Errorf(format, s.inputName, err, s.batchID), undecidedExitStatus}
 	case s.batchID != "":
-		return exitError{fmt.Errorf("%s: %w\nrepeat this command with --batch-id %s", s.inputName, err, s.batchID), undecidedExitStatus}
+		return exitError{fmt.Errorf("%s: %w\nrepeat this command with the same events and --batch-id %s", s.inputName, err, s.batchID), undecidedExitStatus}
 	case errors.Is(err, errEmptyBatchID):
 		return exitError{err, undecidedExitStatus}
 	}

@@ -26,7 +26,8 @@ func (s *eventSender) openAttempt(input batchInput) (*runfile.Attempt, error) {
 	var advice string
 	switch {
 	case errors.Is(err, runfile.ErrCommitted):
-		return nil, err
+		// This command may be a repeat or a deliberate second batch. The status 0 would confirm the latter, which has not counted.
+		advice = ", and this command has sent nothing; do not repeat it, or touch the file to count it again"
 	case errors.Is(err, runfile.ErrMayHaveChanged):
 		advice = "; if it has new events, touch it and repeat this command"
 	case errors.Is(err, runfile.ErrAttemptRunning) || errors.Is(err, runfile.ErrAttemptUnreadable):

@@ -33,6 +33,6 @@ Keeping the file's key at the relay needs a confirmation of the outcome, whose l
 
 **Cost.** Two fsyncs per file, and a command that lasts as long as the outage. A signal to a job's `send` still gives status 3, and needs the ID. A kill between the removal and the exit is repeated without the ID;
 `--batch-id-file` covers that, because its caller removes the file.
-After an overlap, a deliberate second send of the unchanged file looks like a repeat. It counts nothing and advises `touch`, with status 0 while the relay knows the ID, and then 3. Three entries per such file stay in the run directory.
+After an overlap, a deliberate second send of the unchanged file looks like a repeat. It counts nothing and advises `touch`, [with status 3](overlapping-sends-confirm-nothing.md). Three entries per such file stay in the run directory.
 
 **Tests.** `tests/send/repeat_test.go`, `TestCommittedBatchOutlastsTheRetentionWithoutItsEvents`.

@@ -147,7 +147,7 @@ func TestUndecidedBatchHasExitStatus3UntilItsOutcome(t *testing.T) {
 	path := writeFile(t, firstEvent)
 	output := startSend(t, relay, "--timeout", "2s", path).expectExit(3, "may have committed")
 	id := relay.GetRecord().BatchIDs[0]
-	assert.ExpectText(t, output, "--batch-id "+id)
+	assert.ExpectText(t, output, "the same events and --batch-id "+id)
 	relay.Stop()
 	for _, arguments := range [][]string{{"--timeout", "1s", path}, {"missing"}, {"--", "false"}, {path, path}, {"--timeout", "1"}} {
 		startSend(t, relay, append([]string{"--batch-id", id}, arguments...)...).expectExit(3)
@@ -156,7 +156,7 @@ func TestUndecidedBatchHasExitStatus3UntilItsOutcome(t *testing.T) {
 	startSend(t, relay, "--batch-id", id, "--follow", path).expectExit(3, "none of the others")
 	startSend(t, relay, "--batch-id", "", path).expectExit(3, "is empty")
 	relay.Start(streamtest.Behavior{})
-	startSend(t, relay, "--batch-id", id, path).expectExit(0)
+	startSend(t, relay, "--batch-id", id, path).expectExit(0, "events added since are not counted")
 	expectEvents(t, relay, firstEvent)
 }
 

@@ -219,12 +219,14 @@ func TestEveryRepeatAfterAnOverlapCountsNothingUntilTheFileChanges(t *testing.T)
 			first.sendSignal(syscall.SIGTERM).expectExit(3)
 		}
 		relay.Start(streamtest.Behavior{})
-		if !isSignaled {
+		// Exactly one command exits with 0, as the file counts once.
+		if isSignaled {
+			startSend(t, relay, path).expectExit(0, "repeating")
+		} else {
 			first.expectExit(0)
 		}
-		startSend(t, relay, path).expectExit(0, "repeating")
 		for range 2 {
-			startSend(t, relay, path).expectExit(0, "repeating", "touch")
+			startSend(t, relay, path).expectExit(3, "has committed this file", "do not repeat", "touch")
 		}
 		assert.RequireNoError(t, rewriteFile(path, secondEvent))
 		startSend(t, relay, path).expectExit(3, "touch")
@@ -267,7 +269,7 @@ func TestRepeatAfterAnOverlapCountsNothingOnAFullDisk(t *testing.T) {
 	startLimitedSend().expectExit(3)
 	relay.Start(streamtest.Behavior{})
 	first.expectExit(0)
-	startLimitedSend().expectExit(0)
+	startLimitedSend().expectExit(3)
 	expectEvents(t, relay, firstEvent)
 }
 
