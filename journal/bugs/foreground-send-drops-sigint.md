@@ -18,6 +18,6 @@ The witness now forgets a signal after 1 to 2 s in which `send` has run, and the
 
 **Not chosen.** `si_code` from `signalfd`. Go's runtime unblocks the fatal signals in each of its threads, and `si_code` is the same for `kill` to a process and to its group.
 
-**Cost.** A further process in a terminal's foreground. A signal to the group before the witness has started, in the command's first milliseconds, arrives twice. If it ends the witness, so do the later ones. So does one for each earlier signal to the supervisor. A signal to `send` within 2 s of one to the witness alone is dropped.
+**Cost.** A further process in a terminal's foreground. A signal to the group before the witness has started, in the command's first milliseconds, arrives twice. If it ends the witness, so do the later ones. So does one for each earlier signal to the supervisor. A signal to `send` within 2 s of one to the witness alone [is dropped](signal-to-witness-hides-next.md).
 
 **Tests.** `TestEachSignalReachesTheDaemonOnceInATerminalsForeground`, `TestEarlierSignalToTheWitnessHidesNoneToSend`, `TestRepeatedSignalsToEachProcessReachTheDaemon`. `TestCtrlCReachesTheDaemonOnce` now waits for heartbeat 1, which follows the witness's start. Another model made `send` pass on every signal, and it failed.

@@ -15,4 +15,4 @@ The descriptors, the statuses and the output are the same, and the second total 
 **Test.** `TestPipeOfAHelperMayLeadToTheOutputUnlessItIsStandardError`.
 
 **Related**, from the same model. Two more clean stops cost the round, and the manual now names them. A helper that hides its descriptors looks like one that has the output.
-A last line without a newline, such as `Bye.`, looks like a block-buffered output whose rest, with its events, was never flushed.
+A [last line without a newline](unterminated-text-costs-round.md), such as `Bye.`, looks like a block-buffered output whose rest, with its events, was never flushed.

@@ -17,6 +17,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
 	"github.com/kalvane/kalcount/tests/harness"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // attachTerminal gives the process a controlling terminal other than its standard input, and returns the master side.
@@ -143,6 +144,25 @@ func TestEarlierSignalToTheWitnessHidesNoneToSend(t *testing.T) {
 			send.sendSignal(syscall.SIGINT).waitForOutput("handled").sendSignal(syscall.SIGUSR2).expectExit(0)
 		})
 	}
+}
+
+// The witness forgets a signal only while send runs, so the pause keeps the two signals together. A stall of send after the pause can
+// still separate them, so one dropped signal in any attempt shows the bug.
+func TestSignalToTheWitnessHidesNoneThatSendGetsJustAfterwards(t *testing.T) {
+	t.Parallel()
+	const attemptCount = 10
+	var violation error
+	for attempt := 0; attempt < attemptCount && violation == nil; attempt++ {
+		send, _ := startForegroundDaemon(t, syscall.SIGINT)
+		witnessID := send.findWitness()
+		send.sendSignal(syscall.SIGSTOP)
+		assert.RequireNoError(t, syscall.Kill(witnessID, syscall.SIGINT))
+		send.sendSignal(syscall.SIGINT).sendSignal(syscall.SIGCONT).sendSignal(syscall.SIGUSR1).waitForOutput("answered")
+		if !strings.Contains(send.sendSignal(syscall.SIGUSR2).expectExit(0), "handled") {
+			violation = errors.New("the daemon has not got the SIGINT to send")
+		}
+	}
+	knownissue.ExpectFailure(t, "signal-to-witness-hides-next", violation, "has not got the SIGINT")
 }
 
 // A loop over all kalcount processes can reach the witness only after send has asked it, which leaves that signal for the next question.

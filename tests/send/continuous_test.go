@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 const echoFirstEvent = "echo '" + firstEvent + "'; "
@@ -209,4 +210,15 @@ func TestPipePrintsEachOutageAndReasonOnceAndFailsIfUncounted(t *testing.T) {
 			t.Errorf("the output is %s, expected %q once", output, text)
 		}
 	}
+}
+
+func TestLastLineOfTextWithoutANewlineCostsNoRound(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	output := startSend(t, relay, "--continuous", "--", "sh", "-c", echoFirstEvent+"printf Bye.").expectExit(1)
+	var violation error
+	if !relay.GetRecord().HasEnded() {
+		violation = errors.New("the run has no last heartbeat: " + output)
+	}
+	knownissue.ExpectFailure(t, "unterminated-text-costs-round", violation, "ends within an event")
 }
