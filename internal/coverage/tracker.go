@@ -15,8 +15,9 @@ const (
 	maxFrameCoverage = 2000
 	// heartbeatInterval is the most by which a frame precedes a stall in it.
 	heartbeatInterval = 1000
-	// maxUndatedDelay is the most by which an undated heartbeat may follow the boundary whose cut it is.
-	maxUndatedDelay = 500
+	// maxUndatedDelay is the most by which an undated heartbeat may follow the boundary whose cut it is. Dates are rounded down to
+	// 100 ms, so this admits each true delay below 500 ms, and no longer one.
+	maxUndatedDelay = 450
 	// maxRunCount limits the runs that a round remembers of one source, and those that no cursor has entered.
 	maxRunCount = 16384
 )

@@ -194,6 +194,8 @@ func TestPlainPipeMustBeReadAtABoundary(t *testing.T) {
 	runScenarios(t, map[string]scenario{
 		"stall inside the round":     {stallPipe(50.6, 51.4), []int64{60, 60}},
 		"short stall across the end": {stallPipe(59.6, 60.4), []int64{60, 60}},
+		// The heartbeat follows by one timeStep, so it is 0.55 s late.
+		"stall within the rounding of dates": {stallPipe(59.6, 60.5), []int64{noReport, noReport, 60}},
 		"long stall across the end": {func(f *fixture, d *daemon) {
 			stallPipe(59.6, 60.6)(f, d)
 			f.requireCause(62, "cannot date its events")

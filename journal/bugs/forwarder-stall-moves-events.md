@@ -1,6 +1,6 @@
 # A delay of `send` across a round's boundary moves events
 
-**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. Every read of a pipe has some delay, so either an event can move or no such relay is ever included. The proof requires a positive bound, and 0.5 s is a choice. An independent model showed moves of up to 0.57 s, because the relay rounds dates down to 0.1 s before it applies that bound. For `-- COMMAND`, a packet socket with `SO_TIMESTAMP` could date each write, but it would fail a daemon's large writes and its opening of `/dev/stdout`. The outcome is asserted by `TestStallOfAPipeFilesAnEventBeforeTheBoundary`.
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. Every read of a pipe has some delay, so either an event can move or no such relay is ever included. The proof requires a positive bound, and 0.5 s is a choice. The relay [applies it to rounded dates](rounded-date-extends-undated-delay.md). For `-- COMMAND`, a packet socket with `SO_TIMESTAMP` could date each write, but it would fail a daemon's large writes and its opening of `/dev/stdout`. The outcome is asserted by `TestStallOfAPipeFilesAnEventBeforeTheBoundary`.
 
 **Narrowed** by [event streams](../event-streams.md). It now affects only `send --continuous` and adapters, whose input has no dates. `TestHeartbeatOfAStalledPipeSeparatesEarlierSecondsFromLaterEvents` checks the bound. The rest of this entry describes event protocol 1 and its tests.
 
