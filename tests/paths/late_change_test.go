@@ -34,14 +34,14 @@ func startLateChange(t *testing.T) *lateChange {
 	c := &lateChange{deployment: newDeployment(t), results: map[string][]byte{}}
 	c.createSmallNetwork()
 	c.joining = []*node{c.CreateCollector("keeper", "keeper-c")}
-	c.InstallFiles("network.toml", c.ListCollectors()...)
+	c.startNetwork()
+	// The successor's start counts from the proposal, and must leave time for a result however long the nodes took to start.
+	c.waitForFirstRound()
 	c.start = c.proposeSuccessor("--rounds-ahead", "6", "--remove", "keeper-b", "--add", c.joining[0].GetEntryFile())
 	c.WriteFile("proposed.toml", c.ReadFile("next.toml"))
 	c.signSuccessor("next.toml")
 	c.InstallFiles("next.toml", c.joining...)
-	c.StartNodes(c.ListCollectors()...)
 	c.StartNodes(c.joining...)
-	c.startRelays(c.Relays...)
 	return c
 }
 
