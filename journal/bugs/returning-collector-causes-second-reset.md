@@ -4,6 +4,8 @@
 
 **Symptom.** A collector does not answer a restore. When it returns, the restored node resets again, and drops the approvals since. `status` reports them as missing.
 
+It also drops an installed successor without a result. In seed 1103641 of `-profile commands`, a keeper refused the restored tally until it installed a forced successor. Its first answer then made the tally drop that successor, and no round followed.
+
 **Cause.** Only that collector has the ID of some lost command, so the first reset could not take it over.
 
 **Failed attempts.** [A reset got an ID of its own](../experiments/reset-covers-lower-ids.patch), which stood in for all lower ones. Other models showed twice that it then also covers the future. A directory that was restored in advance, and got an approval, ignored the original's later withdrawal, and rounds used the withdrawn file. That is worse, so both forms were reverted.
