@@ -9,7 +9,10 @@
 **Fix.** A test that needs no expiry has 10 minutes, and says so if they pass. A test of the expiry checks after each capture for a control that the round is still open. If not, that attempt is void, and the next has twice the time.
 No search for a secret that must be absent is repeated after a failure.
 
-**Wrong guess.** That alone left the second test failing under the same load. A keeper also unloads the key of a round that eight later ones have followed, which took 48 s. The tests of keepers now lengthen the later rounds to 10 minutes.
+**Wrong guess.** That alone left the second test failing under the same load. A keeper also unloads the key of a round that 16 later ones have followed, which takes about 90 s.
+
+**Failed attempt.** The tests of keepers lengthened the later rounds to 10 minutes. A new duration applies only from a multiple of it, so that depended on the time of day, and the test failed again on overloaded cores.
+An attempt whose control fails that late is now void too, and the next has rounds twice as long.
 
 **Not chosen.** Stepping the keeper's clock would end the wait at will, but tests the erasure after a step, and not that by a timer. Pausing the keepers during the controls would hide their registers.
 

@@ -1,6 +1,6 @@
-# Two tests of `send` each failed once under load
+# Tests of `send` that each failed once under load
 
-**Found by** runs of the tests on busy cores. Neither failure's output was kept. Neither test is changed.
+**Found by** runs of the tests on busy cores. Neither failure's output was kept.
 
 **`clean_restarts_and_replays_supervised`.** Six copies beside 30 busy loops on 3 cores showed two causes. No total was wrong.
 
@@ -13,3 +13,8 @@ The second is the scenario's margin of about 1.5 s, and the checker's own rules 
 
 **`TestSendKeepsNothingDerivedFromReceivedFrames/--continuous`.** The cause is not known. It passed 1,320 of 1,320 runs, beside 0, 8 and 30 busy loops on 3 cores.
 A chance match is possible. A `send` that had read no event held about 150 of the 2^20 numbers around the stream's size as 64-bit words, and the test searches for two or three such sizes. That predicts one failure in about 2,500 runs, and does not exclude a rare leak.
+
+The test now [repeats with another count](image-precedes-erasure-of-reply.md) if it finds only a word.
+
+**`TestPipeOfAHelperMayLeadToTheOutputUnlessItIsStandardError`** failed once in six runs beside random stalls. Its job was a shell that ran `kill $!; exec sleep 1`. If the helper ends between the two commands, the shell reaps it, and the job rightly succeeds.
+The job is now `cat`, and the test itself terminates the helper.

@@ -57,10 +57,13 @@ func (f *fixture) listTopUpSecrets(t *testing.T, result *protocol.Result, keeper
 // The last relay does not report, so that each collector adds one slice of noise.
 func TestSingleBallotAndTopUpAreUnreadable(t *testing.T) {
 	t.Parallel()
-	f := startNetwork(t, harness.Options{
-		RelayCount: 8, KeeperCount: minKeeperCountWithPause, KeeperNodeCount: keeperNodeCount, PublishTimeout: longPublishTimeout,
+	runKeeperTest(t, harness.Options{
+		RelayCount: 8, KeeperCount: minKeeperCountWithPause, KeeperNodeCount: keeperNodeCount,
 		Measurement: strings.Replace(measurementText, "[privacy]", "[privacy]\nnoise_fraction = 1\nmin_included_fraction = 0.85", 1),
-	})
+	}, checkSingleBallotAndTopUp)
+}
+
+func checkSingleBallotAndTopUp(t *testing.T, f *fixture) {
 	probes := f.probeKeepers(t)
 	keys := f.readRoundKeys(t)
 	included := f.relays[:len(f.relays)-1]

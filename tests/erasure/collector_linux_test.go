@@ -28,7 +28,6 @@ type keeperProbe struct {
 // probeKeepers waits until each node's worker holds its secrets, which is the positive control. The probes are ordered
 // by keeper, and then by slot.
 func (f *fixture) probeKeepers(t *testing.T) (probes []*keeperProbe) {
-	f.lengthenLaterRounds(t)
 	keys := f.readRoundKeys(t)
 	var shares []share
 	for _, r := range f.relays {
@@ -80,7 +79,11 @@ func (p *keeperProbe) expectConfined(t *testing.T, moment string, inWorker []sec
 	_ = harness.WaitUntil(waitTimeout, "a worker holds the secrets", func() bool {
 		workers = captureChildren(t, p.GetProcessID())
 		p.fixture.requireUnexpiredRound(t)
-		return len(workers.findSecrets(inWorker)) == len(inWorker)
+		isFound := len(workers.findSecrets(inWorker)) == len(inWorker)
+		if !isFound {
+			p.fixture.skipIfKeysMayBeUnloaded(t)
+		}
+		return isFound
 	})
 	expectPresent(t, "workers of "+p.Name+" "+moment, workers, inWorker...)
 	expectAbsent(t, "main process of "+p.Name+" "+moment, captureProcess(t, p.GetProcessID()), p.listSecrets()...)
@@ -115,9 +118,10 @@ func restartNode(t *testing.T, node *harness.Node) {
 
 func TestKeeperAfterVoteAndTallyDisk(t *testing.T) {
 	t.Parallel()
-	f := startNetwork(t, harness.Options{
-		RelayCount: relayCount, KeeperCount: minKeeperCountWithPause, Measurement: measurementText, PublishTimeout: longPublishTimeout,
-	})
+	runKeeperTest(t, harness.Options{KeeperCount: minKeeperCountWithPause}, checkKeeperAfterVoteAndTallyDisk)
+}
+
+func checkKeeperAfterVoteAndTallyDisk(t *testing.T, f *fixture) {
 	probes := f.probeKeepers(t)
 	restartNode(t, f.Keepers[1])
 	probes[1].expectConfined(t, "after a restart during the round", probes[1].keyForms)
@@ -155,7 +159,10 @@ func TestKeeperAfterVoteAndTallyDisk(t *testing.T) {
 
 func TestKeeperAfterAbort(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, longPublishTimeout, 1)
+	runKeeperTest(t, harness.Options{}, checkKeeperAfterAbort)
+}
+
+func checkKeeperAfterAbort(t *testing.T, f *fixture) {
 	probe := f.probeKeepers(t)[0]
 	f.Keepers[1].Kill()
 	assert.RequireNoError(t, f.Keepers[1].Wipe())
@@ -169,7 +176,7 @@ func TestKeeperAfterAbort(t *testing.T) {
 
 func TestKeeperAfterExpiry(t *testing.T) {
 	t.Parallel()
-	runUntilExpiry(t, 12*time.Second, 1, checkKeepersAfterExpiry)
+	runKeeperTest(t, harness.Options{PublishTimeout: 12 * time.Second}, checkKeepersAfterExpiry)
 }
 
 func checkKeepersAfterExpiry(t *testing.T, f *fixture) {

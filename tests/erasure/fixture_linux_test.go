@@ -2,16 +2,14 @@ package erasure
 
 import (
 	"cmp"
-	"os"
 	"os/exec"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/tests/harness"
 	"github.com/kalvane/kalcount/tests/harness/api"
@@ -23,8 +21,6 @@ const (
 	// longPublishTimeout is for a test that needs no expiry, after which the keepers have no secret for a positive control.
 	longPublishTimeout = 10 * time.Minute
 )
-
-var roundDurationLine = regexp.MustCompile(`(?m)^round_duration = .*$`)
 
 // measurementText has wide noise and a small, densely filled sketch, so that neither matches memory by chance.
 const measurementText = `
@@ -57,7 +53,7 @@ type fixture struct {
 	*harness.Network
 	relays []*relay
 	round  *protocol.Round
-	// isRepeatable is set in runUntilExpiry.
+	// isRepeatable is set in runKeeperTest.
 	isRepeatable bool
 }
 
@@ -75,15 +71,19 @@ const relayCount = 4
 // minKeeperCountWithPause leaves a majority to store the pending set while one keeper is paused.
 const minKeeperCountWithPause = 3
 
-func startFixture(t *testing.T, publishTimeout time.Duration, keeperNodeCount int) *fixture {
-	return startNetwork(t, harness.Options{RelayCount: relayCount, KeeperNodeCount: keeperNodeCount, Measurement: measurementText, PublishTimeout: publishTimeout})
+func startFixture(t *testing.T) *fixture {
+	return startNetwork(t, harness.Options{RelayCount: relayCount, Measurement: measurementText, PublishTimeout: longPublishTimeout})
 }
 
-// runUntilExpiry runs a test that waits for its round's expiry. An attempt whose positive controls have not ended by then shows nothing
-// about the product, so it is skipped, and the next one has twice the publishTimeout.
-func runUntilExpiry(t *testing.T, publishTimeout time.Duration, keeperNodeCount int, test func(*testing.T, *fixture)) {
-	repeatWhileSkipped(t, publishTimeout, func(t *testing.T, publishTimeout time.Duration) {
-		f := startFixture(t, publishTimeout, keeperNodeCount)
+// runKeeperTest runs a test whose positive controls must precede the round's expiry and the unloading of its keys. An attempt whose
+// controls end later shows nothing about the product, so it is skipped, and the next one has twice the round duration and publishTimeout.
+func runKeeperTest(t *testing.T, options harness.Options, test func(*testing.T, *fixture)) {
+	options.RelayCount, options.Measurement = cmp.Or(options.RelayCount, relayCount), cmp.Or(options.Measurement, measurementText)
+	publishTimeout := cmp.Or(options.PublishTimeout, longPublishTimeout)
+	repeatWhileSkipped(t, defaultRoundDuration, func(t *testing.T, roundDuration time.Duration) {
+		options.RoundDuration = roundDuration
+		options.PublishTimeout = min(publishTimeout*(roundDuration/defaultRoundDuration), longPublishTimeout)
+		f := startNetwork(t, options)
 		f.isRepeatable = true
 		test(t, f)
 	})
@@ -111,6 +111,15 @@ func (f *fixture) requireUnexpiredRound(t *testing.T) {
 		t.Skip(message)
 	} else if isExpired {
 		t.Fatal(message)
+	}
+}
+
+// skipIfKeysMayBeUnloaded follows a failed positive control. A keeper's workers have only the keys of the latest rounds.
+func (f *fixture) skipIfKeysMayBeUnloaded(t *testing.T) {
+	t.Helper()
+	const roundCount = node.MaxActiveRoundCount - protocol.MaxRoundsAhead - 1
+	if time.Since(f.round.ID.Time()) > roundCount*f.round.Times.GetEndTime().Sub(f.round.ID.Time()) {
+		t.Skip("later rounds may have displaced the round's keys before the end of the positive controls")
 	}
 }
 
@@ -149,17 +158,6 @@ func startNetwork(t *testing.T, options harness.Options) *fixture {
 		r.source.advanceTo(int64(f.round.ID))
 	}
 	return f
-}
-
-// lengthenLaterRounds keeps the round among the node.MaxActiveRoundCount latest ones, whose keys stay in the keepers' workers.
-func (f *fixture) lengthenLaterRounds(t *testing.T) {
-	path := filepath.Join(f.Directory, "measurement.toml")
-	text, err := os.ReadFile(path)
-	assert.RequireNoError(t, err)
-	if !roundDurationLine.Match(text) {
-		t.Fatalf("%s has no round_duration", path)
-	}
-	assert.RequireNoError(t, harness.ReplaceFile(path, roundDurationLine.ReplaceAll(text, []byte(`round_duration = "10m"`))))
 }
 
 func (f *fixture) selectRound(t *testing.T) bool {

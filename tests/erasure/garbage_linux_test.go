@@ -21,7 +21,7 @@ func TestRelayKeepsNoCopyOfACausePerRejectedLine(t *testing.T) {
 	t.Parallel()
 	// The runtime itself collects the garbage only after 2 minutes.
 	const rejectedCount, erasureTimeout = 200, 30 * time.Second
-	r := startFixture(t, longPublishTimeout, 1).relays[0]
+	r := startFixture(t).relays[0]
 	s := r.getSource(t)
 	s.stream.WriteEvents(bytes.Repeat([]byte(`{"type":"exit_stream","port":1,"bytes_read":"12"}`+"\n"), rejectedCount))
 	s.closeFrame()

@@ -32,7 +32,7 @@ type observation struct {
 
 func TestRelay(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, longPublishTimeout, 1)
+	f := startFixture(t)
 	keys := f.readRoundKeys(t)
 	w := f.newWorkload(t)
 	// The round stays open until the last relay has reported, so the others' report files stay on disk.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/tests/harness"
 )
 
 const keeperNodeCount = 3
@@ -33,7 +34,10 @@ func (f *fixture) wipeAndRejoin(t *testing.T, probes []*keeperProbe, slot int) [
 
 func TestReplicatedKeeperAfterVoteWithOfflineNodes(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, longPublishTimeout, keeperNodeCount)
+	runKeeperTest(t, harness.Options{KeeperNodeCount: keeperNodeCount}, checkReplicatedKeeperAfterVote)
+}
+
+func checkReplicatedKeeperAfterVote(t *testing.T, f *fixture) {
 	probes := f.wipeAndRejoin(t, f.probeKeepers(t), 1)
 	restartNode(t, probes[5].Node)
 	probes[5].expectConfined(t, "after a restart during the round", probes[5].listSecrets())
@@ -71,7 +75,7 @@ func TestReplicatedKeeperAfterVoteWithOfflineNodes(t *testing.T) {
 
 func TestSingleNodeAfterExpiry(t *testing.T) {
 	t.Parallel()
-	runUntilExpiry(t, 30*time.Second, keeperNodeCount, checkSingleNodeAfterExpiry)
+	runKeeperTest(t, harness.Options{KeeperNodeCount: keeperNodeCount, PublishTimeout: 30 * time.Second}, checkSingleNodeAfterExpiry)
 }
 
 func checkSingleNodeAfterExpiry(t *testing.T, f *fixture) {

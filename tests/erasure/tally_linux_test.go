@@ -31,7 +31,7 @@ func (f *fixture) expectTallyErasure(t *testing.T, secrets ...secret) {
 
 // The keepers could unmask a report, so the memory of an honest tally must not keep one.
 func TestReportsLeaveTheTallysMemoryWithTheirRound(t *testing.T) {
-	f := startFixture(t, longPublishTimeout, 1)
+	f := startFixture(t)
 	// A preemption would save the registers with words of a report, but in only about one of 100 runs.
 	environment, err := os.ReadFile(fmt.Sprintf("/proc/%d/environ", f.Tally.GetProcessID()))
 	assert.RequireNoError(t, err)

@@ -179,14 +179,20 @@ func TestWriterWithTheIDOfAnExemptHelperFailsAJob(t *testing.T) {
 	expectEvents(t, relay)
 }
 
-// The job terminates a helper without waiting for it. The job's own pipe may have events, which it would copy to the output.
+// A helper is terminated, and the job does not wait for it. The job's own pipe may have events, which it would copy to the output.
+// The job is cat by then, because a shell may reap the helper.
 func TestPipeOfAHelperMayLeadToTheOutputUnlessItIsStandardError(t *testing.T) {
 	t.Parallel()
 	for expectedStatus, startHelper := range []string{"sleep 600 >&2 &", "exec 3< <(exec sleep 600);"} {
-		send := prepareSend(t, startRelay(t), "--", "bash", "-c", startHelper+` exec sh -c "sleep 3; kill $!; exec sleep 1"`)
+		send := prepareSend(t, startRelay(t), "--", "bash", "-c", startHelper+` echo $! ready >&2; exec cat`)
 		// exec.Cmd copies to another writer than a file through a pipe.
 		send.command.Stderr = struct{ io.Writer }{send.command.Stderr}
-		send.startProcess().expectExit(expectedStatus)
+		helperID := send.startProcess().waitForOutput("ready").writeInput(overflowingInput).readAnnouncedID()
+		// The supervisor needs several scans.
+		time.Sleep(3 * time.Second)
+		assert.RequireNoError(t, syscall.Kill(helperID, syscall.SIGTERM))
+		waitForState(t, helperID, "Z")
+		send.endInput().expectExit(expectedStatus)
 	}
 }
 

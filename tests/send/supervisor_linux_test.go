@@ -17,6 +17,7 @@ import (
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/runfile"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
+	"github.com/kalvane/kalcount/tests/harness"
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
@@ -35,11 +36,23 @@ const (
 	closeDescriptors = `for number in $(seq 3 64); do eval "exec $number<&-"; done; `
 )
 
-func (p *process) findSupervisor() (processID int) {
+func (p *process) findSupervisor() (processID int) { return p.readAnnouncedID() }
+
+// readAnnouncedID returns the process ID that the command has printed before "ready".
+func (p *process) readAnnouncedID() (processID int) {
 	fields := strings.Fields(strings.Split(p.readOutput(), " ready")[0])
 	processID, err := strconv.Atoi(fields[len(fields)-1])
 	assert.RequireNoError(p.T, err)
 	return processID
+}
+
+// waitForState waits until the main thread of a process has the given letter in /proc.
+func waitForState(t *testing.T, processID int, state string) {
+	t.Helper()
+	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, fmt.Sprintf("process %d is in state %s", processID, state), func() bool {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
+		return err == nil && strings.Contains(string(status), "State:\t"+state)
+	}))
 }
 
 func (p *process) killSupervisor() {
