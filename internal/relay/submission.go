@@ -44,6 +44,8 @@ type submission struct {
 	// progressAt is when target was first sent or has last made progress, and sentAt when it was last sent. It is not repeated
 	// before notBefore.
 	progressAt, sentAt, notBefore time.Time
+	// yieldStart is when the kind of target became due or has last made progress. A change of node does not move it.
+	yieldStart time.Time
 	// attemptCount identifies the latest request.
 	attemptCount, failureCount int
 	grant                      grantWait
@@ -109,6 +111,9 @@ func (r *Relay) submit(l *link, round *roundState, alarm *node.Alarm) {
 	if target != s.target {
 		if s.retry.IsRunning() {
 			s.retry = node.Retry{}
+		}
+		if target.kind != s.target.kind {
+			s.yieldStart = alarm.Now
 		}
 		s.target = target
 		s.progressAt = alarm.Now

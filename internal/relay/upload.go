@@ -64,6 +64,7 @@ func (l *link) recordResponse(address string) {
 func (s *submission) recordProgress(instant time.Time) {
 	if instant.After(s.progressAt) {
 		s.progressAt = instant
+		s.yieldStart = instant
 	}
 }
 
@@ -84,7 +85,7 @@ func (l *link) pollEarlierRound(round *roundState, alarm *node.Alarm) bool {
 		return earlier.ID < round.ID && earlier.Phase == sealed && other.target.kind != noRequest && !isReportSent
 	}
 	return s.target.kind == reportRequest && !s.retry.IsRunning() && slices.ContainsFunc(l.rounds, needsLink) &&
-		!alarm.PollElapsed(s.progressAt, failover.ComputeStallTimeout(round.Round)/2)
+		!alarm.PollElapsed(s.yieldStart, failover.ComputeStallTimeout(round.Round)/2)
 }
 
 // abandonUploads follows a node's statement that it cannot serve the relay. Its progress then delays no upload to another node.

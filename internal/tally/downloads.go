@@ -109,9 +109,13 @@ func (t *Tally) stepDownloads(alarm *node.Alarm, timing ledger.Timing) {
 	isQueueLong := downloads.ComputeExtraTimeout() > progressDelay
 	precedesClosing := func(c *collection) bool { return t.pollDownloadPriority(c, alarm) }
 	yieldsToClosing := t.priority.hasSlowClosing && !slices.ContainsFunc(*t.collections.Load(), precedesClosing)
-	isPaused := yieldsToClosing || slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool {
+	isPaused := yieldsToClosing || slices.ContainsFunc(t.rounds, func(r *round) bool {
+		c := r.collection
+		if c == nil {
+			return false
+		}
 		// A round whose commits keep failing needs no link.
-		isDelayingReports := c.isAdvancing(alarm.Now) && !alarm.PollElapsed(c.getLastDelay(), timing.SyncInterval+maxPromptWait)
+		isDelayingReports := c.isAdvancing(alarm.Now) && !alarm.PollElapsed(c.getLastDelay(), timing.SyncInterval+maxPromptWait) && !t.isShardUnavailable(r)
 		return isDelayingReports || isQueueLong && c.pollClosingPeriod(alarm)
 	})
 	t.announcer.areDownloadsPaused = isPaused

@@ -6,6 +6,8 @@
 
 **Fix.** A report does not begin while an earlier sealed round still has a request to send. It yields for a sixth of the grace period without progress, because the earlier round may be lost.
 
+That time [does not restart at another node](lost-round-blocks-later-reports.md).
+
 **Not chosen.** Moving the earlier deadline for the uploads of later rounds would take the time that a closing needs on a slow link.
 
 **Cost.** After an outage, a later report can leave that much later. A wait for the keepers that outlasts the bound still lets it overtake.
