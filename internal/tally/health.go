@@ -43,7 +43,7 @@ func (t *Tally) GetHealth() node.Health {
 			problems = append(problems, t.listLostKeys(entry)...)
 			flags, isReportDue := t.assessUnblockedRelays(r, entry)
 			r.collection.countParticipants(flags, progress)
-			if r.collection.isParticipationDue(entry) {
+			if t.isParticipationDue(r, entry) {
 				problems = append(problems, t.listShortfalls(r, flags, isReportDue, progress)...)
 			}
 			if entry.Proposal == nil {
@@ -77,7 +77,8 @@ func (t *Tally) GetAbsence() *node.Absence {
 	for _, entry := range t.ledger.ListOpen() {
 		awaitsProposal := entry.NeedsMasks() && entry.Proposal == nil && !now.Before(entry.ID.Time())
 		if r := t.findRound(entry.ID); r != nil && r.collection != nil && awaitsProposal {
-			if t.isShardUnavailable(r) || t.mayMissRunningRelays(r) || now.Before(computeReenrollmentEnd(entry.Round, findLatest(t.getReturnTime(), r.progress.lastShardOutage))) {
+			if !t.isParticipationDue(r, entry) || t.isShardUnavailable(r) || t.mayMissRunningRelays(r) ||
+				now.Before(computeReenrollmentEnd(entry.Round, findLatest(t.getReturnTime(), r.progress.lastShardOutage))) {
 				return nil
 			}
 			flags, isReportDue := t.assessRelays(r, entry)
@@ -181,7 +182,7 @@ func (t *Tally) assessRelays(r *round, entry *ledger.Entry) (flags []relayFlags,
 	}
 	if len(t.ledger.ListDownCollectors(entry.Network)) == 0 {
 		outageEnd, isOutageOver := t.findOutageEnd(r, timing)
-		return flags, !mayMissRelays && isOutageOver && t.env.Now().After(computeDeadline(r.collection.round, outageEnd, time.Time{}))
+		return flags, !mayMissRelays && isOutageOver && t.findFlagsTime(r).After(computeDeadline(r.collection.round, outageEnd, time.Time{}))
 	}
 	for index := range flags {
 		if flags[index]&flagEnrolling != 0 {
@@ -208,8 +209,8 @@ func canBeIncluded(flags relayFlags) bool {
 }
 
 // isParticipationDue holds from the middle of the enroll window until the proposal.
-func (c *collection) isParticipationDue(entry *ledger.Entry) bool {
-	return entry.Proposal == nil && !c.env.Now().Before(c.round.ID.Time().Add(-c.round.Measurement.Schedule.EnrollWindow/2))
+func (t *Tally) isParticipationDue(r *round, entry *ledger.Entry) bool {
+	return entry.Proposal == nil && !t.findFlagsTime(r).Before(r.id.Time().Add(-r.collection.round.Measurement.Schedule.EnrollWindow/2))
 }
 
 // checkParticipation reports a problem if the relays that can still report could not carry the round.

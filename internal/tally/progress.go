@@ -59,6 +59,8 @@ type siblingProgress struct {
 	lastPoll, sentAt time.Time
 	flags            []relayFlags
 	digest           codec.Digest
+	// checkedAt is sentAt of the latest poll that has ended before its timeout.
+	checkedAt time.Time
 	// residueCursor and reachableSlots are those of the latest answer.
 	residueCursor  protocol.ResidueCursor
 	reachableSlots uint32
@@ -134,6 +136,7 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 			}
 			if !errors.Is(err, os.ErrDeadlineExceeded) {
 				sibling.hasSlowWrite = err == nil && response.HasSlowWrite
+				sibling.checkedAt = sentAt
 			}
 			if err == nil && r.collection == c {
 				state.lastKeeperOutage = findLatest(state.lastKeeperOutage, time.UnixMilli(response.LastKeeperOutage))
@@ -212,6 +215,18 @@ func (t *Tally) isViewPartial(r *round) bool {
 		}
 	}
 	return unreachable&reachedByOthers != 0
+}
+
+// findFlagsTime returns the time up to which this node has asked every reachable node of r for its flags. Whether a relay is late
+// must be judged by that time, since a poll can wait for retransmissions while its node counts as reachable.
+func (t *Tally) findFlagsTime(r *round) time.Time {
+	flagsTime := t.env.Now()
+	for _, sibling := range t.listSiblings() {
+		if sibling.IsReachable && sibling.Slot < len(r.progress.siblings) {
+			flagsTime = findEarliest(flagsTime, r.progress.siblings[sibling.Slot].checkedAt)
+		}
+	}
+	return flagsTime
 }
 
 // getSiblingFlags returns the union of the other nodes' flags for one relay.

@@ -32,7 +32,7 @@ func (t *Tally) stepShortfalls(timing ledger.Timing) {
 	shortfalls := map[string]string{}
 	for _, entry := range t.ledger.ListOpen() {
 		r := t.findRound(entry.ID)
-		if r == nil || r.collection == nil || !entry.NeedsMasks() || !r.collection.isParticipationDue(entry) {
+		if r == nil || r.collection == nil || !entry.NeedsMasks() || !t.isParticipationDue(r, entry) {
 			continue
 		}
 		var progress node.RoundProgress

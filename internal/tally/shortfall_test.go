@@ -1,6 +1,7 @@
 package tally_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -45,4 +46,69 @@ func TestReturningNodeReportsNoShortfallFromOutdatedFlags(t *testing.T) {
 	}
 	c.advanceBy(3 * time.Second)
 	requireProblem(t, c.nodes[0].tally.GetHealth(), node.TooFewRelays, "")
+}
+
+// The relays use node 1, whose answers to the polls of node 0 wait for a retransmission.
+func TestPendingPollOfASiblingCausesNoShortfall(t *testing.T) {
+	isProgressRequest := func(request protocol.Message) bool {
+		_, isProgress := request.(*protocol.ProgressRequest)
+		return isProgress
+	}
+	enrollAtSibling := func(c *cluster) {
+		for index, contribution := range c.contributions {
+			c.sendToNode(1, index, &protocol.EnrollRequest{Round: roundID, Enrollment: contribution.Enrollment, WaitsForAll: true})
+			c.getRoundStatus(1, index)
+		}
+	}
+	t.Run("enrollments", func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.describeRound()
+		c.advanceBy(time.Second)
+		c.nodes[0].isCallPending = isProgressRequest
+		enrollAtSibling(c)
+		c.advanceTo(roundID.Time().Add(time.Second - c.Measurement.Schedule.EnrollWindow/2))
+		requireProblem(t, c.nodes[0].tally.GetHealth(), node.TooFewRelays, "")
+		c.advanceTo(roundID.Time().Add(time.Second))
+		if absence := c.nodes[0].tally.GetAbsence(); absence != nil {
+			t.Errorf("%d relays are absent, expected no list", len(absence.Relays))
+		}
+	})
+	t.Run("reports", func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.describeRound()
+		enrollAtSibling(c)
+		c.advanceTo(c.round.Times.GetEndTime())
+		for index := range c.contributions {
+			c.getRoundStatus(0, index)
+		}
+		c.advanceTo(c.round.GetReportDeadline().Add(-3 * time.Second))
+		// The coordinator's scan of the shards would show node 0 the reports.
+		c.nodes[0].isCallPending = func(request protocol.Message) bool {
+			_, isPoll := request.(*protocol.SyncRequest)
+			return !isPoll
+		}
+		for index, contribution := range c.contributions {
+			c.sendToNode(1, index, contribution.Report)
+			c.getRoundStatus(0, index)
+		}
+		c.advanceTo(c.round.GetReportDeadline().Add(time.Second / 2))
+		// No relay has enrolled for the next round.
+		for _, problem := range c.nodes[0].tally.GetHealth().Problems {
+			if problem.Kind == node.TooFewRelays && strings.Contains(problem.Description, roundID.String()) {
+				t.Errorf("node 0 reports %q, expected no shortfall of round %s", problem.Description, roundID)
+			}
+		}
+	})
+}
+
+func TestShortfallIsReportedWhilePollsOfSiblingsFail(t *testing.T) {
+	c := newCluster(t, 3)
+	c.describeRound()
+	c.advanceBy(time.Second)
+	c.nodes[0].isCallLost = func(request protocol.Message) bool {
+		_, isProgress := request.(*protocol.ProgressRequest)
+		return isProgress
+	}
+	c.advanceTo(roundID.Time())
+	requireProblem(t, c.nodes[0].tally.GetHealth(), node.TooFewRelays, "have enrolled")
 }
