@@ -3,6 +3,8 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/failover"
 )
 
 // reportTime is how long a relay needs to be available in order to report, while one node of each collector is faulty.
@@ -119,12 +121,13 @@ func (r *relayIdentity) computeDowntime(index int, start, end time.Duration) (do
 }
 
 // couldReadTime reports whether the relay and the tally were both available at some instant from one time until a round's start,
-// with time left for the relay to dial each of the tally's unavailable nodes in vain.
+// with time left for the relay to dial each of the tally's unavailable nodes in vain, and to dial again after the tally's outage.
 func (r *relayIdentity) couldReadTime(from, start time.Duration) bool {
 	const dialTimeout = time.Second
 	s := r.host.simulator
 	outages := slices.DeleteFunc(s.listOutages(start), func(outage *faultInterval) bool { return outage.collector == nil || outage.collector.role != tallyRole })
 	outages = append(outages, r.listIntervals()...)
+	redialAt := from
 	for instant := from; instant <= start; instant++ {
 		current := outages.filter(unavailable, instant, instant)
 		if len(current) == 0 {
@@ -133,9 +136,11 @@ func (r *relayIdentity) couldReadTime(from, start time.Duration) bool {
 			for _, interval := range s.listNodeIntervals(tally).filter(unavailable, instant, instant) {
 				unavailableSlots[interval.index] = true
 			}
-			return instant+time.Duration(len(unavailableSlots))*dialTimeout <= start
+			return max(instant+time.Duration(len(unavailableSlots))*dialTimeout, redialAt) <= start
 		}
-		instant = current[0].to
+		if instant = current[0].to; current[0].relay == nil {
+			redialAt = instant + failover.MaxDialInterval
+		}
 	}
 	return false
 }
