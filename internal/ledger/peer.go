@@ -19,7 +19,9 @@ type peer struct {
 	// lacksAnnouncement makes it ask the peer, a sibling, to poll in return.
 	isSyncRequested, lacksAnnouncement bool
 	cursor                             protocol.SyncCursor
-	inventories                        map[protocol.RoundID]protocol.Inventory
+	// inventories changes only with the answers to polls, since cursor stands for it. answeredInventories has those of other
+	// answers until a poll replaces them. Such an answer may be older than the poll's, so no fetch or read relies on it.
+	inventories, answeredInventories map[protocol.RoundID]protocol.Inventory
 	// pending lists, in ascending order, the rounds for which the peer may hold evidence that the ledger lacks.
 	pending []protocol.RoundID
 	// backlog is the part of pending that stems from the peer's first answer. It is valid once isSynced is set.
@@ -163,7 +165,10 @@ func (l *Ledger) updatePeers(now time.Time) {
 			if key == keys[0] && slot == l.env.NodeIndex {
 				continue
 			}
-			p := &peer{inventories: map[protocol.RoundID]protocol.Inventory{}, pendingSince: map[protocol.RoundID]time.Time{}}
+			p := &peer{
+				inventories: map[protocol.RoundID]protocol.Inventory{}, answeredInventories: map[protocol.RoundID]protocol.Inventory{},
+				pendingSince: map[protocol.RoundID]time.Time{},
+			}
 			if index := slices.IndexFunc(previous[key], func(known *peer) bool { return known.Slot == slot && known.Address == endpoint.Address }); index >= 0 {
 				p = previous[key][index]
 			}

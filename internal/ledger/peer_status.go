@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -234,7 +235,7 @@ func (l *Ledger) GetPeerInventory(key identity.PublicKey, id protocol.RoundID) p
 	defer l.mutex.Unlock()
 	var inventory protocol.Inventory
 	if p := l.choosePeer(key, nil); p != nil {
-		inventory = p.inventories[id]
+		inventory = cmp.Or(p.answeredInventories[id], p.inventories[id])
 	}
 	inventory.Times.ID = id
 	return inventory
@@ -247,11 +248,12 @@ func (l *Ledger) HasSiblingWithProposal(id protocol.RoundID) bool {
 	return slices.ContainsFunc(l.listSiblings(), func(p *peer) bool { return p.inventories[id].HasProposal() })
 }
 
-// SetPeerInventory records an inventory that the collector with the given key has sent in the answer to a Request.
+// SetPeerInventory records an inventory that the collector with the given key has sent in the answer to a Request. Only
+// GetPeerInventory returns it.
 func (l *Ledger) SetPeerInventory(key identity.PublicKey, inventory protocol.Inventory) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if p := l.choosePeer(key, nil); p != nil {
-		p.inventories[inventory.Times.ID] = inventory
+		p.answeredInventories[inventory.Times.ID] = inventory
 	}
 }

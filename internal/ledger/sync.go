@@ -168,6 +168,7 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, was
 	if response.Cursor.Incarnation != p.cursor.Incarnation {
 		// The response is complete, and the peer may have lost what it held before.
 		clear(p.inventories)
+		clear(p.answeredInventories)
 		p.pending = nil
 		p.unfetched = nil
 		p.fetchedAnswer = pollAnswer{}
@@ -184,6 +185,7 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, was
 			break
 		}
 		p.inventories[inventory.Times.ID] = inventory
+		delete(p.answeredInventories, inventory.Times.ID)
 		if l.lacksEvidence(inventory) {
 			p.pending = append(p.pending, inventory.Times.ID)
 		}
