@@ -3,6 +3,7 @@ package tally
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/failover"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -26,6 +27,17 @@ func (c *collection) checkUnblocked(blocked []identity.PublicKey) error {
 		}
 	}
 	return c.round.CheckInclusions(c.roster.Roster, inclusions)
+}
+
+// stepUnblocking counts a list that has left too few relays as a delay until it changes. Otherwise the round could close between
+// the retries of two unblocked relays.
+func (t *Tally) stepUnblocking(r *round, now time.Time) {
+	c := r.collection
+	blocked := t.listBlockedRelays()
+	if !slices.Equal(blocked, r.blockedRelays) && !now.Before(c.round.Times.GetEndTime()) && c.checkUnblocked(r.blockedRelays) != nil {
+		c.recordDelay(now)
+	}
+	r.blockedRelays = blocked
 }
 
 // assessUnblockedRelays is assessRelays for a forecast of the result, to which a blocked relay without a report adds nothing.

@@ -26,6 +26,8 @@ type round struct {
 	isLoadingIncludedSet bool
 	// clampedAt is the argument of the latest clampStoredTimes.
 	clampedAt time.Time
+	// blockedRelays is the list as of the latest Step.
+	blockedRelays []identity.PublicKey
 }
 
 // updateRounds makes the rounds and their collections follow the ledger.

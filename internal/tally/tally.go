@@ -156,6 +156,7 @@ func (t *Tally) stepRound(r *round, alarm *node.Alarm, timing ledger.Timing) boo
 	}
 	if r.collection != nil {
 		r.clampStoredTimes(t.env.Now())
+		t.stepUnblocking(r, alarm.Now)
 		t.stepProgress(r, entry, alarm, timing)
 	}
 	if !t.isSuperseded.Load() {
