@@ -1,8 +1,12 @@
 package tally
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/confine"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/vector"
 )
@@ -34,4 +38,23 @@ func (t *Tally) recordRepeatedShare(s *shard, relayIndex int, report *protocol.R
 	if masked, err := vector.FromBytes(s.c.round.GetShape(s.c.roster.Relays[relayIndex].Roles), report.Vector); err == nil {
 		t.audits.AddShare(s.c.round, protocol.AuditShare{RelayIndex: relayIndex, Enrollment: known.enrollment, Words: t.audits.ProjectReport(s.c.round, masked)})
 	}
+}
+
+// checkAuditRetention reports that this node computes no shares of the reports that it takes, although a sibling keeps audit records.
+func (t *Tally) checkAuditRetention() []node.Problem {
+	isAudited := func(c *collection) bool { return c.round.Measurement.Audit != nil }
+	if t.env.AuditRetainedRounds > 0 || !slices.ContainsFunc(*t.collections.Load(), isAudited) {
+		return nil
+	}
+	for _, sibling := range t.listSiblings() {
+		if sibling.IsReachable && sibling.Audits.RetainedRounds > 0 {
+			return []node.Problem{{
+				Kind: node.NodesDiffer,
+				Description: fmt.Sprintf("audit_retained_rounds is 0 at this node and %d at node %d, so audits omit every group with a report that this node has taken.",
+					sibling.Audits.RetainedRounds, sibling.Slot),
+				Action: "Put the same audit_retained_rounds in the config.toml of every node, and restart those that change.",
+			}}
+		}
+	}
+	return nil
 }

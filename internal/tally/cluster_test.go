@@ -23,6 +23,8 @@ type cluster struct {
 	noiseSeedCount byte
 	// admission is what every node announces.
 	admission *protocol.Admission
+	// auditRetainedRounds applies to the nodes that start from now on.
+	auditRetainedRounds int
 }
 
 // clusterNode is the runtime of one run. tally is nil once the run has ended.
@@ -64,6 +66,7 @@ func (c *cluster) startNode(slot int, store *nodetest.Store) {
 	n := &clusterNode{Runtime: runtime, cluster: c, store: store, disk: disk}
 	env.Runtime = n
 	env.NodeIndex = slot
+	env.AuditRetainedRounds = c.auditRetainedRounds
 	env.DrawNoiseSeed = func(protocol.RoundID) [32]byte {
 		c.noiseSeedCount++
 		return [32]byte{c.noiseSeedCount}

@@ -54,7 +54,7 @@ func (t *Tally) GetHealth() node.Health {
 			problems = append(problems, t.checkReplicas(r, entry.Round, timing)...)
 		}
 	})
-	health.Problems = slices.Concat(health.Problems, problems, t.audits.ListProblems(), t.checkBlockedRelays())
+	health.Problems = slices.Concat(health.Problems, problems, t.audits.ListProblems(), t.checkAuditRetention(), t.checkBlockedRelays())
 	if err := t.describer.retry.LastError; err != nil && !t.ledger.LacksSuccessor() {
 		health.Problems = append(health.Problems, node.Problem{
 			Kind:        node.NoDescriptor,
