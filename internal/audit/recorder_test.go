@@ -35,6 +35,7 @@ type keeperFixture struct {
 }
 
 func newKeeperFixture(t *testing.T) *keeperFixture {
+	nodetest.SeedRandom(t)
 	builder := protocoltest.NewBuilder("test", 2, 128)
 	f := &keeperFixture{Publication: builder.BuildPublication(t, roundID, protocoltest.Outcome{}), t: t, builder: builder, padKey: bytes.Repeat([]byte{1}, 32)}
 	peers := &nodetest.Peers{Builder: builder}

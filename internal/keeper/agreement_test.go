@@ -127,7 +127,6 @@ func TestKeyDirectoryHoldsNoProposal(t *testing.T) {
 
 // Every node is offered any of three proposals, under cuts, pauses and restarts. One node is then destroyed.
 func TestNodesNeverCastBallotsForDifferentProposals(t *testing.T) {
-	t.Parallel()
 	for seed := range uint64(*scheduleCount) {
 		s := &schedule{cluster: newEnrolledCluster(t, seed)}
 		proposals := []*protocol.Proposal{s.buildProposal(), s.buildProposal(7), s.buildProposal(6)}

@@ -10,7 +10,6 @@ import (
 )
 
 func TestVoteSurvivesLossOfAnyNodeAfterAnyTask(t *testing.T) {
-	t.Parallel()
 	for lostSlot := range nodeCount {
 		for taskCount, isIdle := 0, false; !isIdle; taskCount++ {
 			c := newEnrolledCluster(t, uint64(taskCount))

@@ -84,6 +84,7 @@ type call struct {
 func formatAddress(slot int) string { return fmt.Sprintf("node-%d:1", slot) }
 
 func newCluster(t testing.TB, seed uint64, addressCount int) *cluster {
+	nodetest.SeedRandom(t)
 	c := &cluster{Peers: nodetest.NewPeersWithKeepers(t, keeperCount), t: t, random: rand.New(rand.NewPCG(seed, 0)), now: roundID.Time().Add(-2 * time.Minute)}
 	c.setAddressCount(addressCount)
 	for slot := range addressCount {

@@ -72,7 +72,6 @@ func (c *cluster) getKeyInfo(slot int) node.RoundKeyInfo {
 }
 
 func TestVoteSurvivesJoinAndRestartsAfterAnyTask(t *testing.T) {
-	t.Parallel()
 	for seed := range uint64(150) {
 		c := newEnrolledCluster(t, seed)
 		for range 1 + seed%2 {

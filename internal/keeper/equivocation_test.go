@@ -80,7 +80,6 @@ func (s *schedule) recordSignatures() {
 
 // One slot loses its disk again and again, and its replaced processes keep running and get requests.
 func TestNodesNeverContradictEachOther(t *testing.T) {
-	t.Parallel()
 	outcomes := map[string]int{}
 	// An abort after a vote has a probability of 4%, so fewer schedules would miss its required rate by chance.
 	const repetitionCount = 4

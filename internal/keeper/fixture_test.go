@@ -40,6 +40,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, keeperIndex int) *fixture {
+	nodetest.SeedRandom(t)
 	f := &fixture{Peers: nodetest.NewPeersWithKeepers(t, keeperCount), t: t, index: keeperIndex, store: nodetest.NewStore()}
 	f.settings = f.BuildSettings()
 	f.startKeeper(roundID.Time().Add(-time.Minute))

@@ -24,7 +24,7 @@ type usageFixture struct {
 }
 
 func newUsageFixture(t *testing.T, approvedSizes ...int) *usageFixture {
-	f := &usageFixture{Peers: nodetest.NewPeers(t), t: t}
+	f := &usageFixture{Peers: nodetest.NewSeededPeers(t), t: t}
 	f.settings = f.BuildSettings()
 	f.settings.Rosters = nil
 	for _, size := range approvedSizes {
@@ -130,7 +130,7 @@ func TestNodeThatAwaitsItsSiblingsSignsOnlyTheFilesInUse(t *testing.T) {
 
 // A backup of v0.1.0 tells its files in use only by its rounds.
 func TestRoundOfFormatVersion1PutsItsFilesInUse(t *testing.T) {
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	opened := openCollector(peers, nodetest.NewStore())
 	descriptor := peers.DraftDescriptor(t, roundID)
 	protocoltest.ConvertToVersion1(&descriptor)

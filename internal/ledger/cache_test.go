@@ -66,7 +66,7 @@ type cacheFixture struct {
 
 // newCacheFixture returns a fixture whose store has caught up with roundCount published rounds.
 func newCacheFixture(t *testing.T, roundCount int) *cacheFixture {
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	f := &cacheFixture{t: t, peers: peers, sourceStore: nodetest.NewStore(), store: &countingStore{Store: nodetest.NewStore()}}
 	f.source = openCollector(peers, f.sourceStore)
 	f.publishRounds(roundCount)

@@ -77,7 +77,7 @@ func (r unresponsiveRuntime) Call(peer network.Collector, request protocol.Messa
 }
 
 func newCluster(t *testing.T, nodeCount int) *cluster {
-	c := &cluster{t: t, peers: nodetest.NewPeers(t), now: roundID.Time()}
+	c := &cluster{t: t, peers: nodetest.NewSeededPeers(t), now: roundID.Time()}
 	generation := c.peers.Generations[0]
 	for _, collector := range []*network.Collector{&generation.Tally, &generation.Keepers[0], &generation.Keepers[1], &generation.Keepers[2]} {
 		collector.Address = collector.Name + "/0"

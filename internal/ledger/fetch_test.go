@@ -81,7 +81,7 @@ func countConcurrentResultWrites(t *testing.T, peers *nodetest.Peers, source *co
 const historyCount = 14
 
 func TestHistoryIsStoredOneAtATimeWhileARoundCloses(t *testing.T) {
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	source := openCollector(peers, nodetest.NewStore())
 	round := peers.BuildRound(t, roundID)
 	assert.RequireNoError(t, source.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))
@@ -114,7 +114,7 @@ func (r *stalledFetchRuntime) Call(peer network.Collector, request protocol.Mess
 }
 
 func TestHistoryLeavesOneFetchSlotPerPeerAndMostOfTheLinkWhileALaterRoundCloses(t *testing.T) {
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	round := peers.BuildRound(t, roundID)
 	for name, test := range map[string]struct {
 		step                     protocol.RoundID
@@ -156,7 +156,7 @@ func TestHistoryLeavesOneFetchSlotPerPeerAndMostOfTheLinkWhileALaterRoundCloses(
 }
 
 func TestReasonDoesNotDenyAResultThatIsBeingFetched(t *testing.T) {
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	published := peers.BuildPublication(t, roundID, protocoltest.Outcome{})
 	source := openCollector(peers, nodetest.NewStore())
 	assert.RequireNoError(t, source.Merge(&protocol.Evidence{Round: roundID, Result: published.Encoded, Receipts: published.Summary.Receipts}))
@@ -194,7 +194,7 @@ func (s *hookedStore) Write(name string, data []byte) error {
 }
 
 func TestRecordWriteDelaysNoOtherRoundAndKeepsItsRoster(t *testing.T) {
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	settings := peers.BuildSettings()
 	var rounds []*protocol.Round
 	for index := range 3 {

@@ -22,7 +22,7 @@ type reassignment struct {
 }
 
 func newReassignment(t *testing.T) *reassignment {
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	r := &reassignment{peers: peers, evidence: buildEvidence(t, peers), previous: peers.BuildSettings(), store: nodetest.NewStore()}
 	peers.AddGeneration(peers.Generations[0].Name, roundID, 4)
 	r.installed, r.successor = r.previous, peers.BuildSettings()

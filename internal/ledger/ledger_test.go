@@ -104,7 +104,7 @@ func (c *collector) mergeAll(evidence map[string]protocol.Evidence, names ...str
 }
 
 func TestMergeRules(t *testing.T) {
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	evidence := buildEvidence(t, peers)
 	type state struct {
 		revision                int
@@ -148,7 +148,7 @@ func TestMergeRules(t *testing.T) {
 }
 
 func TestMergeOrderDoesNotMatter(t *testing.T) {
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	evidence := buildEvidence(t, peers)
 	random := rand.New(rand.NewPCG(1, 2))
 	names := []string{"descriptor", "revision", "first by 0", "second by 0 and 1", "second certified", "forged certificate"}
@@ -163,7 +163,7 @@ func TestMergeOrderDoesNotMatter(t *testing.T) {
 }
 
 func TestConcurrentMergesLeaveTheSameOutcomeInMemoryAndOnDisk(t *testing.T) {
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	evidence := buildEvidence(t, peers)
 	for range 20 {
 		store := nodetest.NewStore()
@@ -180,7 +180,7 @@ func TestConcurrentMergesLeaveTheSameOutcomeInMemoryAndOnDisk(t *testing.T) {
 }
 
 func TestEmptyLedgerCatchesUp(t *testing.T) {
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	evidence := buildEvidence(t, peers)
 	store := nodetest.NewStore()
 	source, empty := openCollector(peers, nodetest.NewStore()), openCollector(peers, store)
@@ -223,7 +223,7 @@ func TestEmptyLedgerCatchesUp(t *testing.T) {
 
 func TestLedgerFetchesEachRoundOnceDespiteFailures(t *testing.T) {
 	const roundCount = 20
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	source := openCollector(peers, nodetest.NewStore())
 	empty := openCollector(peers, nodetest.NewStore())
 	for index := range protocol.RoundID(roundCount) {
@@ -248,7 +248,7 @@ func TestLedgerFetchesEachRoundOnceDespiteFailures(t *testing.T) {
 
 // FuzzMerge merges mutated evidence, and requires that whatever the ledger holds afterwards is genuine and durable.
 func FuzzMerge(f *testing.F) {
-	peers := nodetest.NewPeers(f)
+	peers := nodetest.NewSeededPeers(f)
 	evidence := buildEvidence(f, peers)
 	names := []string{"descriptor", "revision", "first by 0", "second certified", "abort by 0", "abort by 1", "result", "receipts"}
 	nodetest.AddMutationSeeds(f, func(program []byte) { f.Add([]byte{0, 2, 4, 3, 6, 7}, uint8(0b101010), program) })

@@ -10,7 +10,7 @@ import (
 
 // A peer's QueueDelay outlasts a slow period by many polls.
 func TestReadAfterASlowPeriodGetsItsPollBeforeItsTimeout(t *testing.T) {
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	env, runtime := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), peers.BuildSettings(), nodetest.RoundID.Time())
 	l := Open(env)
 	l.Step(node.NewAlarm(runtime.Now(), time.Minute))

@@ -254,7 +254,7 @@ func TestUnfinishedEndorsementOfTheTallyIsAProblemAtEveryCollector(t *testing.T)
 
 // An exported file has another address in generation 2, which voids its endorsements.
 func TestNodeNoticesAnotherFormOfAnEarlierGeneration(t *testing.T) {
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	var digests []codec.Digest
 	for _, address := range []string{"endorsed", "exported"} {
 		second, third := *peers.Generations[0], *peers.Generations[0]

@@ -13,7 +13,7 @@ import (
 
 // A suspended relay learns of a late descriptor only from this poll, also if it is the round's first.
 func TestLastPollPrecedesStartOfRoundWithoutDescriptor(t *testing.T) {
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	round := peers.SignRound(t, peers.DraftDescriptor(t, roundID))
 	const timeToStart = 5 * time.Second
 	for name, start := range map[string]time.Time{"described round": roundID.Time(), "next round": round.Times.GetEndTime()} {
@@ -27,7 +27,7 @@ func TestLastPollPrecedesStartOfRoundWithoutDescriptor(t *testing.T) {
 }
 
 func TestOpenRoundKeepsItsTimingAfterASlowerScheduleIsDescribed(t *testing.T) {
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	settings := peers.BuildSettings()
 	shortRound := peers.BuildRound(t, roundID)
 	slower := *peers.Measurement

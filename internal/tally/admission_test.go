@@ -16,7 +16,7 @@ import (
 
 // newUnmeasuredTally returns a node that has just started, with one round of the shipped intervals and relayCount reports of 38 KB.
 func newUnmeasuredTally(t *testing.T, relayCount, nodeCount int) (*Tally, *collection) {
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	round := *peers.BuildRound(t, nodetest.RoundID)
 	round.TallyNodeCount = nodeCount
 	round.Measurement.Schedule.ReportGrace = 30 * time.Minute

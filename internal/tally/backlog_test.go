@@ -8,7 +8,7 @@ import (
 )
 
 func TestEnrollmentsPauseOnlyForAnOldBacklogAtMostKeepers(t *testing.T) {
-	peers := nodetest.NewPeers(t)
+	peers := nodetest.NewSeededPeers(t)
 	env, _ := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), peers.BuildSettings(), nodetest.RoundID.Time())
 	for name, test := range map[string]struct {
 		keeperCount, partCount int

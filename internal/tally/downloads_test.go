@@ -11,6 +11,7 @@ import (
 )
 
 func TestDescriptorsArePacedByTheRelaysNextRequests(t *testing.T) {
+	nodetest.SeedRandom(t)
 	const relayCount, maxDelay = 200, 2 * time.Second
 	_, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), nil, time.Unix(1_800_000_000, 0))
 	a := &announcer{downloads: newDownloadQueue(runtime), maxDownloadDelay: maxDelay}

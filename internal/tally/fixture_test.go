@@ -47,7 +47,7 @@ type fixture struct {
 
 // newFixture returns a tally that is about to describe roundID.
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{Peers: nodetest.NewPeers(t), t: t, store: nodetest.NewStore(), proposals: map[codec.Digest]*protocol.Proposal{}}
+	f := &fixture{Peers: nodetest.NewSeededPeers(t), t: t, store: nodetest.NewStore(), proposals: map[codec.Digest]*protocol.Proposal{}}
 	f.settings = f.BuildSettings()
 	f.proposalCache = new([nodetest.KeeperCount]protocol.ProposalCache)
 	f.startTally(roundID.Time().Add(-time.Minute))

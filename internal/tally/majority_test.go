@@ -14,7 +14,6 @@ func TestAnyMajorityOfNodesPublishes(t *testing.T) {
 		stoppedSlots []int
 	}{{5, []int{3, 4}}, {5, []int{0, 2}}, {6, []int{0, 1}}, {9, []int{0, 1, 2, 3}}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
-			t.Parallel()
 			c := newReportingCluster(t, test.nodeCount)
 			c.sendReports(0x0f)
 			for _, slot := range test.stoppedSlots {

@@ -1,7 +1,6 @@
 package tally_test
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 // drawPollTime returns when a suspended relay polls next.
 func (c *cluster) drawPollTime(slot int) time.Time {
 	schedule := c.nodes[slot].tally.GetPollSchedule()
-	return c.runtime.Now().Add(schedule.DrawDelay(0, len(c.contributions), rand.Uint64))
+	return c.runtime.Now().Add(schedule.DrawDelay(0, len(c.contributions), c.nodes[slot].DrawRandom))
 }
 
 func TestSuspendedRelaysPollRightAfterADescription(t *testing.T) {

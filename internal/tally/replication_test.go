@@ -54,7 +54,6 @@ func TestRoundSurvivesAnyOneNodeInAnyPhase(t *testing.T) {
 	for faultName, applyFault := range faults {
 		for faultIndex, faultPhase := range phases {
 			t.Run(fmt.Sprintf("%s before %s", faultName, faultPhase.name), func(t *testing.T) {
-				t.Parallel()
 				for slot := range 3 {
 					c := newCluster(t, 3)
 					old := nodetest.NewStore()

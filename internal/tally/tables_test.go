@@ -40,7 +40,7 @@ func TestTallyServesTheTableOfADescribedRoundAfterItsApprovalHasEnded(t *testing
 	}
 	f.runUntilIdle()
 	fetchTable()
-	f.settings.Measurements = nodetest.NewPeers(t).BuildSettings().Measurements
+	f.settings.Measurements = nodetest.NewSeededPeers(t).BuildSettings().Measurements
 	f.restartTally()
 	fetchTable()
 	f.requireRefusalCode(f.sendFromRelay(0, &protocol.TableRequest{Digest: table.Digest, Offset: uint32(table.Size)}), protocol.Unavailable)

@@ -72,7 +72,7 @@ func (c *cluster) requirePublication(expected *protocol.Round) {
 
 // replaceOfferedKey makes keeper 0 answer each RoundKeyRequest with another key, as a second node of it can.
 func (c *cluster) replaceOfferedKey() {
-	other := nodetest.NewPeers(c.t).GetRoundKey(c.t, 1, roundID+3600)
+	other := nodetest.NewSeededPeers(c.t).GetRoundKey(c.t, 1, roundID+3600)
 	c.tamper = func(keeperIndex int, answer protocol.Message) protocol.Message {
 		if response, isKey := answer.(*protocol.RoundKeyResponse); isKey && keeperIndex == 0 {
 			response.PublicKey = other

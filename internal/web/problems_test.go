@@ -39,7 +39,7 @@ func TestLatestResultRaisesItsProblemAndIsMarkedOnTheSite(t *testing.T) {
 		"201-fold":             {counts: []int64{2e8, 1e6, 1e3}, problem: "result_implausible", text: "Implausible: fetches.", tag: "implausible"},
 		"a new definition":     {counts: []int64{9e6, 1e6, 1e4}, event: "other_fetch"},
 	} {
-		t.Run(name, func(t *testing.T) {
+		checkResult := func(t *testing.T) {
 			collector := webtest.NewCollector(2, 10)
 			setMeasurement(t, collector, fetchStatistic)
 			checker := web.ResultChecker{Source: collector.GetSource()}
@@ -68,7 +68,9 @@ func TestLatestResultRaisesItsProblemAndIsMarkedOnTheSite(t *testing.T) {
 			if isExpected := test.tag == "anomalous"; isExpected != (markerCount == 1) {
 				t.Errorf("trend has %d anomalous points", markerCount)
 			}
-		})
+		}
+		// On the real clock, ListProblems would return without the verdict of a check that takes over a second.
+		t.Run(name, func(t *testing.T) { synctest.Test(t, checkResult) })
 	}
 }
 

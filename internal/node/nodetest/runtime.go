@@ -72,7 +72,7 @@ func (r *Runtime) StepWallClock(offset time.Duration) {
 
 // DrawRandom implements node.Runtime.
 func (r *Runtime) DrawRandom() uint64 {
-	// cryptotest.SetGlobalRandom makes this source repeatable.
+	// SeedRandom makes this source repeatable.
 	var value [8]byte
 	rand.Read(value[:])
 	return binary.LittleEndian.Uint64(value[:])
