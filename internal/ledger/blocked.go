@@ -87,13 +87,13 @@ func (l *Ledger) PublishBlockedRelays(relays []identity.PublicKey) {
 	l.adoptBlockLists(protocol.SignBlockList(l.env.Key, max(l.env.Now().UnixMilli(), l.findBlockList().Time+1), relays))
 }
 
-// LoadUnpublishedBlocks returns the relays that the latest result lists as blocked, if this node is restored or newer than that
-// round, and no tally has published a list. The result is then the only trace of an edit that has followed the backup,
+// LoadUnpublishedBlocks returns the relays that the latest result lists as blocked, if this node was created or restored after that
+// round's start, and no tally has published a list. The result is then the only trace of an edit that has followed the backup,
 // as under v0.4.0.
 func (l *Ledger) LoadUnpublishedBlocks() (keys []identity.PublicKey) {
 	latestID := protocol.RoundID(l.GetProgress().Result)
 	l.mutex.Lock()
-	hasNewState := l.history.IsRestored || cmp.Or(l.history.CreatedAt, protocol.EndOfTime) > int64(latestID)
+	hasNewState := cmp.Or(l.history.CreatedAt, protocol.EndOfTime) > int64(latestID)
 	isNeeded := hasNewState && len(l.blockLists.lists) == 0
 	l.mutex.Unlock()
 	if !isNeeded || latestID == 0 {

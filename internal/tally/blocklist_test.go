@@ -84,10 +84,13 @@ func TestNewTallyInheritsAnUnblock(t *testing.T) {
 // A tally that is merely upgraded has its present list, which may have ended the block. The siblings of a restored node are empty.
 func TestOnlyARestoredTallyWithoutAListInheritsTheBlocksOfTheLatestResult(t *testing.T) {
 	const earlierID = roundID - 600
-	for _, state := range []string{"upgraded", "restored", "empty"} {
+	for _, state := range []string{"upgraded", "upgraded long after a restore", "restored", "empty"} {
 		f := newFixture(t)
 		if state != "empty" {
 			assert.RequireNoError(t, f.store.Write(ledger.RangesName, codec.Encode(protocol.History{CreatedAt: int64(earlierID) - 600})))
+		}
+		if state == "upgraded long after a restore" {
+			assert.RequireNoError(t, f.store.Write(ledger.RangesName, codec.Encode(map[string]any{"created_at": int64(earlierID) - 600, "is_restored": true})))
 		}
 		if state == "restored" {
 			assert.RequireNoError(t, ledger.MarkRestored(f.store))
@@ -96,7 +99,7 @@ func TestOnlyARestoredTallyWithoutAListInheritsTheBlocksOfTheLatestResult(t *tes
 		publication := f.BuildPublication(t, earlierID, protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{7: protocol.Blocked}})
 		assert.RequireNoError(t, f.tally.GetLedger().Merge(&protocol.Evidence{Round: earlierID, Result: publication.Encoded, Attestation: publication.Attestation}))
 		f.enrollAllRelays()
-		if answer, isRefused := f.sendFromRelay(7, f.contributions[7].Report).(*protocol.Refusal); isRefused == (state == "upgraded") {
+		if answer, isRefused := f.sendFromRelay(7, f.contributions[7].Report).(*protocol.Refusal); isRefused == strings.HasPrefix(state, "upgraded") {
 			t.Errorf("the state directory is %s, and the refusal is %v", state, answer)
 		}
 	}
