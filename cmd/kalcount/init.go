@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -90,6 +91,8 @@ func newInitCollectorCommand(role config.Role) *cobra.Command {
 		Example: fmt.Sprintf("  kalcount init %s --dir my%[1]s --address %[1]s.example.org:7300", role),
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			// StringSliceVar would also split at commas, but drops an empty value.
+			options.Addresses = strings.Split(strings.Join(options.Addresses, ","), ",")
 			entry, err := admin.CreateCollector(options)
 			if err != nil {
 				return err
@@ -106,7 +109,7 @@ func newInitCollectorCommand(role config.Role) *cobra.Command {
 	}
 	addRequiredFlag(command, &options.Directory, "dir", "`DIR` to create; it may be empty, or hold the node of an equal command")
 	flags := command.Flags()
-	flags.StringSliceVar(&options.Addresses, "address", nil, "`HOST:PORT` at which other nodes reach this one; repeat it for the collector's further nodes")
+	flags.StringArrayVar(&options.Addresses, "address", nil, "`HOST:PORT` at which other nodes reach this one; repeat it for the collector's further nodes")
 	cobra.CheckErr(command.MarkFlagRequired("address"))
 	flags.StringVar(&options.Name, "name", "", "`NAME` in the network file (default: the last element of DIR)")
 	addListenerFlags(command, &options.Listeners)

@@ -8,6 +8,8 @@
 
 **Fix.** Every flag that takes one file, directory or address refuses an empty value. `backup` refuses that directory.
 
+`init keeper` and `init tally` still dropped an empty `--address` beside another one, as a later model found. The parser of comma-separated lists reads it as no element. They now split the values themselves, and refuse it.
+
 **Cost.** A script that passed an empty value for the default must omit the flag.
 
-**Tests.** `TestOnlyALocationMayNotBeEmpty` and `TestBackupIsNotWrittenAmongTheApprovedFiles`.
+**Tests.** `TestOnlyALocationMayNotBeEmpty`, `TestInitOfACollectorRefusesAnEmptyAddress` and `TestBackupIsNotWrittenAmongTheApprovedFiles`.
