@@ -1,6 +1,7 @@
 package paths_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -68,8 +69,17 @@ func (d *deployment) createSmallNetwork() {
 
 func (d *deployment) startNetwork() {
 	d.InstallFiles("network.toml", d.ListCollectors()...)
-	d.StartNodes(d.ListCollectors()...)
+	d.startInstalledNodes()
+}
+
+// startInstalledNodes starts the collectors, their siblings and the relays. The last keeper starts last, because no round is
+// described without it. However long the relays take to start, they then miss no round.
+func (d *deployment) startInstalledNodes(siblings ...*node) {
+	collectors := d.ListCollectors()
+	lastIndex := len(collectors) - 1
+	d.StartNodes(slices.Concat(collectors[:lastIndex], siblings)...)
 	d.startRelays(d.Relays...)
+	d.StartNodes(collectors[lastIndex])
 }
 
 func (d *deployment) expectFailure(fragment string, arguments ...string) {

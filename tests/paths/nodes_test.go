@@ -133,8 +133,7 @@ func startReplicatedDeployment(t *testing.T) (d *deployment, collectors [][]*nod
 	for _, flags := range siblingFlags {
 		d.RunKalcount(append([]string{"node", "add"}, flags...)...)
 	}
-	d.StartNodes(append(d.ListCollectors(), siblings...)...)
-	d.startRelays(d.Relays...)
+	d.startInstalledNodes(siblings...)
 	return d, collectors
 }
 
