@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // newPausedTallyCluster stops the tally's clocks for 7 s while keepers 1 and 2 leave its polls unanswered.
@@ -59,5 +60,29 @@ func TestSiblingsShowAPauseWithoutAnyKeeper(t *testing.T) {
 		if _, _, isConfirmed := c.nodes[0].ReadClockForRelays(); isConfirmed != expected {
 			t.Errorf("after the jump of %d siblings, isConfirmed is %t, expected %t", jumpedCount, isConfirmed, expected)
 		}
+	}
+}
+
+// The clock of keeper 2 gains a second between two polls, and its answer is the last.
+func TestJumpOfTheLastAnswerWithholdsTheTimeOnlyForARoundTrip(t *testing.T) {
+	c := newCluster(t, 1)
+	c.runFor(5 * time.Second)
+	fast := c.findNode("keeper-2/0")
+	fast.runtime.StepWallClock(time.Second)
+	for fast.hasHung = true; len(fast.heldCalls) < len(c.nodes)-1; {
+		c.runFor(100 * time.Millisecond)
+	}
+	c.runFor(100 * time.Millisecond)
+	fast.hasHung = false
+	for _, done := range fast.heldCalls {
+		done(fast.HandleSync(new(protocol.SyncRequest)), nil)
+	}
+	tally := c.findNode("tally/0")
+	if _, _, isConfirmed := tally.ReadClockForRelays(); isConfirmed {
+		t.Fatal("the time is confirmed right after the jump, expected a wait for new samples")
+	}
+	c.runFor(0)
+	if _, _, isConfirmed := tally.ReadClockForRelays(); !isConfirmed {
+		t.Error("the time is unconfirmed a round trip after the jump, although the other keepers answer")
 	}
 }

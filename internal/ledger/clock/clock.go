@@ -45,6 +45,8 @@ type clockReading struct {
 	isConfirmed bool
 	// mayBeStale is set if the confirmation depends on samples that may precede a pause of this machine.
 	mayBeStale bool
+	// jumpedAt is the uptime of the latest forward jump of any peer, or 0.
+	jumpedAt time.Duration
 }
 
 // Peer is the outcome of the latest polls of another node.
@@ -213,6 +215,11 @@ func (c *Clock) evaluateSamples() {
 		next.confirmedOrigin = next.origin
 	}
 	next.earliestOrigin = c.findEarliestOrigin(next)
+	for _, p := range c.peers {
+		if p.sample != nil {
+			next.jumpedAt = max(next.jumpedAt, p.sample.jumpedAt)
+		}
+	}
 	next.mayBeStale = c.mayHavePaused(next)
 	if !next.origin.Equal(previous.origin) || next.isConfirmed != previous.isConfirmed {
 		next.version++
@@ -241,12 +248,7 @@ func hasClockQuorum(sortedVotes []time.Time) bool {
 // mayHavePaused reports whether the votes are ahead of a confirmed reading without the samples that precede a
 // peer's forward jump. A pause of this machine that stops both of its clocks shows as such a jump, and makes earlier samples stale.
 func (c *Clock) mayHavePaused(reading *clockReading) bool {
-	var jumpedAt time.Duration
-	for _, p := range c.peers {
-		if p.sample != nil {
-			jumpedAt = max(jumpedAt, p.sample.jumpedAt)
-		}
-	}
+	jumpedAt := reading.jumpedAt
 	if jumpedAt == 0 || !reading.isConfirmed {
 		return false
 	}

@@ -26,9 +26,11 @@ func (c *Clock) RecordAnswer(p *Peer, poll Poll, milliseconds int64) (offset tim
 	return clampTime(sample.localOrigin, sample.earliest, sample.latest).Sub(sample.localOrigin)
 }
 
-// NeedsSample reports whether a forward step of this node's wall clock has outdated the sample of p, as of the latest Read.
+// NeedsSample reports whether a forward step of this node's wall clock, or a peer's jump that may show a pause, has outdated the
+// sample of p, as of the latest Read.
 func (c *Clock) NeedsSample(p *Peer) bool {
-	return p.sample != nil && p.sample.isOutdated(c.reading.Load().localOrigin)
+	reading := c.reading.Load()
+	return p.sample != nil && (p.sample.isOutdated(reading.localOrigin) || reading.mayBeStale && p.sample.receivedAt < reading.jumpedAt)
 }
 
 // HasFailedSinceStep reports whether a poll of p has failed since the latest forward step of this node's wall clock.
