@@ -46,8 +46,12 @@ func (d Directory) GetConfiguredPath(kind approval.Kind) string {
 // LoadApprovals implements control.Files.
 func (d Directory) LoadApprovals(kind approval.Kind) (approvals control.Approvals, err error) {
 	// An interrupted first approval leaves one text. With more, the configured file would count as if nothing had retired it.
-	if path := d.GetRecordPath(kind); IsMissing(path) && len(d.ListPaths(textNamePattern, string(kind))) > 1 {
-		return approvals, fmt.Errorf("%s is missing: replace the node or restore a backup", path)
+	if path := d.GetRecordPath(kind); IsMissing(path) {
+		if textPaths, err := d.ListPaths(textNamePattern, string(kind)); err != nil {
+			return approvals, err
+		} else if len(textPaths) > 1 {
+			return approvals, fmt.Errorf("%s is missing: replace the node or restore a backup", path)
+		}
 	}
 	err = LoadRecord(d.GetRecordPath(kind), &approvals)
 	return approvals, err
@@ -66,23 +70,28 @@ func (d Directory) SaveApprovals(kind approval.Kind, approvals control.Approvals
 	if err := storage.ReplaceFiles(append(files, formatRecord(d.GetRecordPath(kind), approvals))...); err != nil {
 		return err
 	}
-	for _, path := range d.ListPaths(textNamePattern, string(kind)) {
+	// A text that remains after an error approves nothing.
+	textPaths, _ := d.ListPaths(textNamePattern, string(kind))
+	for _, path := range textPaths {
 		if !slices.Contains(neededPaths, path) {
-			_ = os.Remove(path) // A text that remains approves nothing.
+			_ = os.Remove(path)
 		}
 	}
 	return nil
 }
 
-// ListPaths returns the files of approved_directory whose names match pattern and end in suffix.
-func (d Directory) ListPaths(pattern *regexp.Regexp, suffix string) (paths []string) {
-	entries, _ := os.ReadDir(d.config.ApprovedDirectory) // checkNames and WithLock report an error.
+// ListPaths returns the files of approved_directory whose names match pattern and end in suffix. A missing directory has none.
+func (d Directory) ListPaths(pattern *regexp.Regexp, suffix string) (paths []string, _ error) {
+	entries, err := os.ReadDir(d.config.ApprovedDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	for _, entry := range entries {
 		if pattern.MatchString(entry.Name()) && strings.HasSuffix(entry.Name(), suffix) {
 			paths = append(paths, filepath.Join(d.config.ApprovedDirectory, entry.Name()))
 		}
 	}
-	return paths
+	return paths, nil
 }
 
 // checkNames refuses a visible file that no command has written, which the operator may believe to be approved.

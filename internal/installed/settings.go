@@ -94,7 +94,8 @@ func (d Directory) ComputeFingerprint() string {
 		paths = append(paths, d.config.Membership, d.GetNetworkRecordPath())
 		for _, kind := range approval.Kinds {
 			paths = append(paths, d.GetConfiguredPath(kind), d.GetRecordPath(kind))
-			paths = append(paths, d.ListPaths(textNamePattern, string(kind))...)
+			textPaths, _ := d.ListPaths(textNamePattern, string(kind)) // A shorter list changes the fingerprint too.
+			paths = append(paths, textPaths...)
 		}
 	}
 	if d.config.Role == config.Tally {

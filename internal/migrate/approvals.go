@@ -33,11 +33,15 @@ func importApprovals(cfg *config.Config, kind approval.Kind) error {
 
 func writeApprovals(r legacyReader) error {
 	directory := installed.Open(r.config)
-	if _, err := directory.LoadApprovals(r.kind); err != nil && len(listLegacyPaths(r.config, string(r.kind))) == 1 {
+	legacyPaths, err := listLegacyPaths(r.config, string(r.kind))
+	if err != nil {
+		return err
+	}
+	if _, err := directory.LoadApprovals(r.kind); err != nil && len(legacyPaths) == 1 {
 		// Only the marker is there, so a record of this release is lost.
 		return err
 	}
-	entries, entriesErr := r.readEntries()
+	entries, entriesErr := r.readEntries(legacyPaths)
 	usage, err := r.readUsage()
 	if err := cmp.Or(entriesErr, err); err != nil || len(entries) == 0 {
 		return err

@@ -54,11 +54,12 @@ func CheckRunningNode(cfg *config.Config) error {
 func isImported(cfg *config.Config) bool {
 	directory := installed.Open(cfg)
 	records := []string{directory.GetNetworkRecordPath(), directory.GetRecordPath(approval.Measurement), directory.GetRecordPath(approval.Roster)}
-	return !slices.ContainsFunc(records, installed.IsMissing) && len(listLegacyPaths(cfg, "")) == 0
+	legacyPaths, err := listLegacyPaths(cfg, "")
+	return !slices.ContainsFunc(records, installed.IsMissing) && err == nil && len(legacyPaths) == 0
 }
 
 // listLegacyPaths returns the files of earlier releases whose names end in suffix.
-func listLegacyPaths(cfg *config.Config, suffix string) []string {
+func listLegacyPaths(cfg *config.Config, suffix string) ([]string, error) {
 	return installed.Open(cfg).ListPaths(legacyNamePattern, suffix)
 }
 
@@ -76,8 +77,12 @@ func importOnce(cfg *config.Config, suffix, recordPath string, convert func(hasR
 	if err := convert(hasRecord); err != nil {
 		return err
 	}
+	legacyPaths, err := listLegacyPaths(cfg, suffix)
+	if err != nil {
+		return err
+	}
 	isMarker := func(path string) bool { return path == markerPath }
-	for _, path := range append(slices.DeleteFunc(listLegacyPaths(cfg, suffix), isMarker), markerPath) {
+	for _, path := range append(slices.DeleteFunc(legacyPaths, isMarker), markerPath) {
 		if err := errors.Join(os.Remove(path), storage.SyncDirectory(cfg.ApprovedDirectory)); err != nil {
 			return err
 		}

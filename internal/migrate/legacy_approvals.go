@@ -91,13 +91,13 @@ func (r legacyReader) readText(entry *legacyEntry, path string) (err error) {
 	return err
 }
 
-// readEntries returns the configured file, the numbered ones and the entries of the log, in that order.
-func (r legacyReader) readEntries() (entries []legacyEntry, _ error) {
+// readEntries returns the configured file, the numbered ones among legacyPaths and the entries of the log, in that order.
+func (r legacyReader) readEntries(legacyPaths []string) (entries []legacyEntry, _ error) {
 	paths := map[int64]string{}
 	if path := installed.Open(r.config).GetConfiguredPath(r.kind); !installed.IsMissing(path) {
 		paths[-1] = path
 	}
-	for _, path := range listLegacyPaths(r.config, string(r.kind)) {
+	for _, path := range legacyPaths {
 		prefix, _, _ := strings.Cut(filepath.Base(path), "-")
 		if number, err := strconv.ParseInt(prefix, 10, 64); err == nil {
 			paths[number] = path
