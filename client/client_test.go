@@ -169,7 +169,7 @@ func TestWaitUntilCountingReturnsTheRelaysReason(t *testing.T) {
 	for _, isBatch := range []bool{false, true} {
 		relay := streamtest.StartRelay(t, streamtest.Behavior{UncountedReason: "no round"})
 		c := openClient(t, relay, Options{Batch: isBatch})
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		assert.ExpectError(t, c.WaitUntilCounting(ctx), "the relay is not counting: no round")
 		cancel()
 		relay.Start(streamtest.Behavior{})

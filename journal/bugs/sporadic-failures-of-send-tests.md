@@ -18,3 +18,5 @@ The test now [repeats with another count](image-precedes-erasure-of-reply.md) if
 
 **`TestPipeOfAHelperMayLeadToTheOutputUnlessItIsStandardError`** failed once in six runs beside random stalls. Its job was a shell that ran `kill $!; exec sleep 1`. If the helper ends between the two commands, the shell reaps it, and the job rightly succeeds.
 The job is now `cat`, and the test itself terminates the helper.
+
+**`TestBatchWaitsForTheRelayWithTheFileOfItsStart`** failed once in 16 runs beside random stalls of up to 1.2 s. It expected the relay's reason within a `--timeout` of 1 s. Each test that needs an answer before its timeout now has 5 s.

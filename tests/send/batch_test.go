@@ -118,7 +118,7 @@ func TestBatchWaitsForTheRelayWithTheFileOfItsStart(t *testing.T) {
 	path := writeFile(t, firstEvent)
 	startSend(t, relay, "--timeout", "1s", path).expectExit(1, "no such file", "--timeout 1s expired")
 	relay.Start(streamtest.Behavior{UncountedReason: "no daemon"})
-	startSend(t, relay, "--timeout", "1s", os.DevNull).expectExit(1, "no daemon")
+	startSend(t, relay, "--timeout", answerTimeout, os.DevNull).expectExit(1, "no daemon")
 	startSend(t, relay, path).waitForOutput("waiting up to 1m0s").sendSignal(syscall.SIGTERM).expectExit(1, "signal received")
 
 	waiting := startSend(t, relay, path).waitForOutput("waiting up to 1m0s")
@@ -145,7 +145,7 @@ func TestUndecidedBatchHasExitStatus3UntilItsOutcome(t *testing.T) {
 	t.Parallel()
 	relay := streamtest.StartRelay(t, streamtest.Behavior{WithholdsReplies: true})
 	path := writeFile(t, firstEvent)
-	output := startSend(t, relay, "--timeout", "2s", path).expectExit(3, "may have committed")
+	output := startSend(t, relay, "--timeout", answerTimeout, path).expectExit(3, "may have committed")
 	id := relay.GetRecord().BatchIDs[0]
 	assert.ExpectText(t, output, "the same events and --batch-id "+id)
 	relay.Stop()

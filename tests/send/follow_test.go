@@ -74,7 +74,7 @@ func TestFollowerFailsUnlessTheRelayCountsItsLastFrame(t *testing.T) {
 		"has not confirmed":                {WithholdsReplies: true},
 		"shutting down":                    {Refusal: stream.Refused{Cause: "shutting down", Retry: true}},
 	} {
-		send := startSend(t, streamtest.StartRelay(t, behavior), "--timeout", "2s", "--follow", writeFile(t, start+rest))
+		send := startSend(t, streamtest.StartRelay(t, behavior), "--timeout", answerTimeout, "--follow", writeFile(t, start+rest))
 		send.waitForOutput("following").sendSignal(syscall.SIGTERM).expectExit(1, expected)
 	}
 }
@@ -84,7 +84,7 @@ func TestFollowerStopsAfterItsRelayOnlyIfThatHasEverything(t *testing.T) {
 	start, rest := encodeRun()
 	for log, expectedStatus := range map[string]int{start + rest: 0, start + rest + "\n": 1} {
 		relay := streamtest.StartRelay(t, streamtest.Behavior{})
-		send := startSend(t, relay, "--timeout", "2s", "--follow", writeFile(t, log))
+		send := startSend(t, relay, "--timeout", answerTimeout, "--follow", writeFile(t, log))
 		relay.WaitUntil(func(record streamtest.Record) bool { return record.HasAnsweredEnd })
 		relay.Start(streamtest.Behavior{})
 		relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Hellos) > 1 })
@@ -97,7 +97,7 @@ func TestFollowerFailsIfTheRelayCrashesAtTheEndOfItsInput(t *testing.T) {
 	t.Parallel()
 	start, _ := encodeRun()
 	relay := streamtest.StartRelay(t, streamtest.Behavior{CrashesAtEnd: true})
-	startSend(t, relay, "--timeout", "2s", "--follow", "-").writeInput(start+firstEvent+"\n").endInput().expectExit(1, "has not confirmed")
+	startSend(t, relay, "--timeout", answerTimeout, "--follow", "-").writeInput(start+firstEvent+"\n").endInput().expectExit(1, "has not confirmed")
 }
 
 func TestFollowerReportsALostEarlierRoundAndSucceeds(t *testing.T) {

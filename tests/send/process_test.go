@@ -17,6 +17,8 @@ import (
 const (
 	firstEvent, secondEvent = `{"n":1}`, `{"n":2}`
 	waitTimeout             = time.Minute
+	// answerTimeout is a --timeout that must expire, but only after the relay's first answer or the commit.
+	answerTimeout = "5s"
 )
 
 func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }

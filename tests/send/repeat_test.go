@@ -171,7 +171,7 @@ func TestBatchWithoutASavedIDWaitsForItsOutcomeBeyondTheTimeout(t *testing.T) {
 	for _, input := range [][]string{{"--", "cat", path}, {path}} {
 		relay := startWithholdingRelay(t)
 		assert.RequireNoError(t, os.RemoveAll(runfile.GetDirectory(relay.SocketPath)))
-		send := startSend(t, relay, append([]string{"--timeout", "3s"}, input...)...).waitForOutput(waitNotice)
+		send := startSend(t, relay, append([]string{"--timeout", answerTimeout}, input...)...).waitForOutput(waitNotice)
 		relay.Start(streamtest.Behavior{})
 		send.expectExit(0)
 		expectEvents(t, relay, firstEvent)
@@ -287,7 +287,7 @@ func TestFileWhoseIDCannotBeWrittenWaitsForItsOutcome(t *testing.T) {
 	assert.RequireNoError(t, err)
 	// A directory with an entry blocks the creation of the ID's link.
 	assert.RequireNoError(t, os.MkdirAll(lockPaths[0]+".pending/entry", 0o700))
-	send := startSend(t, relay, "--timeout", "3s", path).waitForOutput(waitNotice)
+	send := startSend(t, relay, "--timeout", answerTimeout, path).waitForOutput(waitNotice)
 	relay.Start(streamtest.Behavior{})
 	send.expectExit(0)
 	expectEvents(t, relay, firstEvent)
