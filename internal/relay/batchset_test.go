@@ -44,12 +44,13 @@ func TestStoredBatchIDsHideTheirNumber(t *testing.T) {
 	}
 }
 
-// Equal numbers of random IDs in all runs would have a chance of 2^-63.
 func TestBatchIDsInMemoryHideTheirNumber(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		idCounts := map[int]bool{}
-		for range 8 {
-			f := newDescribedFixture(t, batchOnly)
+		for seed := range uint64(8) {
+			f := newFixture(t, batchOnly)
+			f.setSeed(seed)
+			f.announceRounds()
 			f.advanceTo(1)
 			f.sendBatch(0)
 			if isRestarted {

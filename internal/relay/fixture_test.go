@@ -1,8 +1,10 @@
 package relay_test
 
 import (
+	"flag"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"syscall"
@@ -30,6 +32,8 @@ const (
 	batchOnly, oneSource = 0, 1
 )
 
+var defaultSeed = flag.Uint64("seed", 1, "seed of the relays' random delays and IDs")
+
 // fixture is a mock tally and the machines that run one relay key, without noise. Its rounds last 60 s, and their
 // max_source_gap is 2 s. Tests give times in seconds from the start of the first round.
 type fixture struct {
@@ -42,6 +46,8 @@ type fixture struct {
 	rounds   [3]*protocol.Round
 	machines []*machine
 	runCount int
+	// random is the source of DrawRandom for all runs on all machines.
+	random rand.PCG
 }
 
 // machine is a relay with its disk, clock and daemons.
@@ -76,6 +82,7 @@ type machine struct {
 // newFixture returns a relay that holds no descriptor, at second -10.
 func newFixture(t testing.TB, sourceCount int) *fixture {
 	f := &fixture{Peers: nodetest.NewPeers(t), t: t, now: time.Unix(startSecond-10, 0)}
+	f.setSeed(0)
 	f.tally = newMockTally(f.Generations[0].Tally.Address)
 	for index := range f.rounds {
 		f.rounds[index] = f.SignRound(t, f.DraftDescriptor(t, roundID+protocol.RoundID(60*index)))
@@ -98,6 +105,9 @@ func newUnenrolledFixture(t testing.TB, sourceCount int) *fixture {
 	f.announceRounds()
 	return f
 }
+
+// setSeed selects one of the random sequences of the flag -seed.
+func (f *fixture) setSeed(seed uint64) { f.random.Seed(*defaultSeed, seed) }
 
 func (f *fixture) announceRounds() {
 	f.tally.announce(f.rounds[0].Signed, f.rounds[1].Signed, f.rounds[2].Signed)
@@ -313,6 +323,7 @@ func (f *fixture) cloneFixture(t *testing.T) *fixture {
 		peers.RoundKeys[index] = keys.Clone()
 	}
 	clone := &fixture{Peers: &peers, t: t, now: f.now, tally: newMockTally(f.Generations[0].Tally.Address), rounds: f.rounds}
+	clone.setSeed(f.random.Uint64())
 	clone.machine = clone.addMachine(len(f.options.Declaration.Sources), f.store.Clone())
 	clone.settings = f.settings
 	clone.advanceBy(timeStep)

@@ -23,7 +23,9 @@ func compareIdleAndBusyTraces(t *testing.T, seed uint64) {
 	for index, eventCount := range []int{0, 50} {
 		// Both relays draw the same random delays.
 		cryptotest.SetGlobalRandom(t, seed)
-		f := newDescribedFixture(t, oneSource)
+		f := newFixture(t, oneSource)
+		f.setSeed(seed)
+		f.announceRounds()
 		d := f.startDaemon()
 		node := f.tally.nodes[0]
 		record := func(format string, arguments ...any) {

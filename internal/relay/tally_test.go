@@ -236,6 +236,8 @@ func (r *heldRuntime) Now() time.Time {
 	return r.Runtime.Now().Add(r.clockLead)
 }
 
+func (r *heldRuntime) DrawRandom() uint64 { return r.fixture.random.Uint64() }
+
 func (r *heldRuntime) Go(task func()) {
 	isSealLayer := strings.Contains(runtime.FuncForPC(reflect.ValueOf(task).Pointer()).Name(), "pollSealLayer")
 	if r.areTasksHeld && !isSealLayer {
