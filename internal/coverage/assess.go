@@ -152,7 +152,7 @@ func (t *Tracker) findSourceProblem(round *Round, name string) *Problem {
 	if e := t.computeSourceError(round, source); e.exceeds(round) {
 		return cmp.Or(explainSlowReadings(round, e), newExcessProblem(round, name, e))
 	}
-	return nil
+	return cmp.Or(source.StartCut.findRefutation(), source.EndCut.findRefutation())
 }
 
 // FindUnknownProducer returns the evidence of a producer whose events the round lacks, or nil. Only this can refute a complete round.
@@ -229,6 +229,8 @@ func (t *Tracker) explainRejectedCut(round *Round, boundary int64, predecessor, 
 	case h.Date+heartbeatInterval < boundary && t.Timeline.computeTimeToFirstReading(h.Instant) > heartbeatInterval+maxReadingError:
 		// Only the correction of a slow clock puts h past the boundary, and a pause of both clocks before that reading looks the same.
 		return slowBootClockProblem
+	case t.isCutRefuted(boundary, h) || t.isPredecessorRefuted(boundary, predecessor):
+		return refutedCutProblem
 	}
 	return nil
 }

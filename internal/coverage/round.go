@@ -58,6 +58,7 @@ type Round struct {
 }
 
 // cut is the heartbeat at which a source passes a boundary. Without one, Rejection says why the latest candidate was none.
+// With one, it is set if a later reading has refuted that heartbeat.
 type cut struct {
 	Heartbeat Heartbeat `cbor:"heartbeat"`
 	Anchor    anchor    `cbor:"anchor"`

@@ -156,6 +156,7 @@ func (t *Tracker) AddReading(sentAt, collectorTime int64) {
 		}
 		t.applyReadings(round)
 	}
+	t.checkCuts()
 }
 
 // applyReadings keeps in round what it needs of the readings around its start, which the timeline may forget.

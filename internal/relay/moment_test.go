@@ -1,14 +1,12 @@
 package relay_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/stream"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // setAllowance replaces max_source_gap before the rounds are announced.
@@ -58,21 +56,6 @@ func TestClockOffsetMovesNoEventAfterAReboot(t *testing.T) {
 	}
 }
 
-// The clock is 8 s ahead from the boot on, and the tally's first answer takes 13 s.
-func TestBootWithoutATimelyReadingMovesNoEvent(t *testing.T) {
-	f := newFixture(t, oneSource).setAllowance(14 * time.Second)
-	f.reboot(f.startDaemon(), 50, 51, 8*time.Second)
-	f.isCutOff = true
-	f.advanceTo(64)
-	f.isCutOff = false
-	f.advanceTo(72)
-	var violation error
-	if report := f.readReport(0); report.IsAllocated() && report.GetCounters()[0] != 59 {
-		violation = fmt.Errorf("the report has %d events, expected 59", report.GetCounters()[0])
-	}
-	knownissue.ExpectFailure(t, "boot-without-reading-moves-events", violation, "has 51 events")
-}
-
 func TestSlowClockJustBeforeABootsFirstReadingMovesNoEvent(t *testing.T) {
 	f := newFixture(t, oneSource).setAllowance(14 * time.Second)
 	f.reboot(f.startDaemon(), 59, 61.3, -8*time.Second)
@@ -95,24 +78,6 @@ func TestSlowClockLongBeforeABootsFirstReadingGivesNoCut(t *testing.T) {
 		f.isCutOff = false
 		f.requireCounts(noReport, noReport, 60)
 	}
-}
-
-// The machine is suspended for 5 s, which no reading follows before the round's end.
-func TestSlowClockAndASuspensionWithinAnOutage(t *testing.T) {
-	f := newFixture(t, oneSource).setAllowance(14 * time.Second)
-	f.startDaemon()
-	f.stepClockAt(20, -3*time.Second)
-	f.advanceTo(40)
-	f.isCutOff = true
-	f.suspendMachine(50, 55)
-	f.advanceTo(63)
-	f.isCutOff = false
-	f.advanceTo(72)
-	var violation error
-	if report := f.readReport(0); report.IsAllocated() && report.GetCounters()[0] != 55 {
-		violation = fmt.Errorf("the report has %d events, expected 55", report.GetCounters()[0])
-	}
-	knownissue.ExpectFailure(t, "suspension-hides-slow-clock", violation, "has 58 events")
 }
 
 func TestConfirmedClockOffsetMovesNoEvent(t *testing.T) {

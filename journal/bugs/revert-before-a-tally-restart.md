@@ -11,6 +11,8 @@
 - Comparing the collectors' time alone was built, and excluded every relay after such a restart of the collectors.
 - Keeping the gain until the wall clock is stepped is in place, and ends the loss wherever NTP steps the clock. A slew is as slow as the uptime's drift, so it shows nothing.
 
+- [Checking a cut by the next reading](boot-without-reading-moves-events.md) does not apply. Both cuts are right here, and the events are lost between them.
+
 **No proof.** The model that checked this limit accepts it only if all collectors restart. If one node does, the other collectors' uptimes tell the executions apart.
 
 **Built, and not adopted.** With [a patch](../experiments/peer-uptimes.patch), each collector states its raw uptime in its answers to polls, and the tally passes those of two other collectors on to the relays, which compare them like the node's own. The test below then has no wrong total, and the relay's other tests and 12 simulated schedules pass. It has not run on real processes. It adds a field to three messages, and the protocol was frozen when it was built. A lying keeper could then exclude every relay, so it should also require that two collectors agree. A restart of all collectors would remain.
