@@ -45,3 +45,20 @@ func TestWorkPerBatchAtTwoEventRates(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "response-time-shows-load", violation, "takes 1 reads and one of 700 events 2,")
 }
+
+// The Go runtime keeps the number of allocations since the process's start, which an image of the memory shows.
+func TestAllocationsAtTwoNumbersOfRejectedLines(t *testing.T) {
+	const lineCount = 1000
+	f := newDescribedFixture(t, batchOnly)
+	f.advanceTo(1)
+	f.sendBatch(0)
+	countAllocations := func(line string) float64 {
+		input := batchHello + strings.Repeat(line, lineCount) + commitLine
+		return testing.AllocsPerRun(5, func() { f.relay.ServeConnection(&recordedConnection{input: strings.NewReader(input)}) })
+	}
+	var violation error
+	if excess := countAllocations("{\"type\":\n") - countAllocations(streamEvent); excess >= lineCount/2 {
+		violation = fmt.Errorf("%d rejected lines add %.0f allocations, expected none", lineCount, excess)
+	}
+	knownissue.ExpectFailure(t, "allocation-counters-show-batches", violation, "rejected lines add")
+}
