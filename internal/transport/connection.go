@@ -37,7 +37,8 @@ type clientConnection struct {
 	otherAddresses []string
 	// requestCount omits the requests that expired before they were written.
 	lastRequestID, lastAnsweredID, requestCount uint64
-	keepalivePeriod                             time.Duration
+	// keepalivePeriod and pollTimeout are the values from which the socket's options were last set.
+	keepalivePeriod, pollTimeout time.Duration
 	// isSuspended is set from an accepted offer until the server lets the client send. Requests then wait in deferred.
 	isSuspended bool
 	deferred    []wire.OutgoingFrame
@@ -147,7 +148,7 @@ func (c *Client) computeKeepalivePeriod(timeout time.Duration) time.Duration {
 	return min(max((max(timeout, c.pollTimeout)/20).Truncate(time.Second), minKeepalivePeriod), maxKeepalivePeriod)
 }
 
-// updateKeepalive adopts the period of the pending call with the shortest timeout. The caller holds the mutex.
+// updateKeepalive adopts the period of the pending call with the shortest timeout, and the client's pollTimeout. The caller holds the mutex.
 func (c *clientConnection) updateKeepalive() {
 	if c.socket == nil || len(c.calls) == 0 {
 		return
@@ -156,9 +157,10 @@ func (c *clientConnection) updateKeepalive() {
 	for _, call := range c.calls {
 		period = min(period, c.client.computeKeepalivePeriod(call.timeout))
 	}
-	if period != c.keepalivePeriod {
+	if period != c.keepalivePeriod || c.pollTimeout != c.client.pollTimeout {
 		c.keepalivePeriod = period
-		wire.SetKeepalive(c.socket, period, period, c.client.pollTimeout)
+		c.pollTimeout = c.client.pollTimeout
+		wire.SetKeepalive(c.socket, period, period, c.pollTimeout)
 	}
 }
 

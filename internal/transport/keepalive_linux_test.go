@@ -44,7 +44,11 @@ func TestKeepaliveFollowsShortestPendingTimeout(t *testing.T) {
 	checkPeriod(5)
 	transporttest.BeginCall(client, peer, &protocol.StatusRequest{}, 19*time.Second)
 	checkPeriod(1)
-	// Between collectors, the timeout of the polls bounds the period. The kernel gives up no sooner than a poll.
+	// The kernel gives up no sooner than a poll, also if the first poll leaves the period unchanged.
+	minTimeoutSeconds = 30
+	transporttest.BeginCall(client, peer, &protocol.SyncRequest{}, 30*time.Second)
+	checkPeriod(1)
+	// Between collectors, the timeout of the polls bounds the period.
 	minTimeoutSeconds = 60
 	transporttest.BeginCall(client, peer, &protocol.SyncRequest{}, time.Minute)
 	checkPeriod(3)
