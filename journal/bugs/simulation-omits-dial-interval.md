@@ -9,3 +9,5 @@
 **Fix.** After an outage of the tally, the check allows `failover.MaxDialInterval` for that reading.
 
 **Test.** `TestRebootedRelayReadsTheTimeWithinOneDialInterval` requires the inclusion after a return 1.3 s before the start. With the old check, it fails for a return 0.2 s before it.
+
+**Check.** Another model saw that test fail when a relay ignored its readings for 10 s after a reboot, and when it dialed 20 times more slowly. It passes at 4 times, which is no fault here: shortly before a start, `limitWait` cuts any longer wait to `MaxDialInterval`.
