@@ -27,3 +27,14 @@ With the busy loop, 4 of 4 cases pass. Without the erasure of the reply, both ca
 | `TestRelayKeepsNoSecondCopyOfABatchID`, seen on overloaded cores | Its round of 6 s ended before the last batch. | That attempt is repeated with a round twice as long. |
 | Any image, not seen | A process can unmap an ended thread's stack during the reading. | Such a page is omitted. |
 | `TestSendKeepsNothingDerivedFromReceivedFrames` | [Probably a word that equals a count](sporadic-failures-of-send-tests.md) | A word must be found again with another count. Text still fails at once. |
+
+**Check.** A model that did not write the changes planted these faults, and saw each test fail for that cause.
+
+| Planted fault | Tests that fail |
+|---|---|
+| A reply is never erased, or only after a sleep of 1 s; receipts go through `encoding/json`; registers or the stack are not erased | `TestRelay` |
+| A key's worker outlives the erasure | `TestKeeperAfterAbort`, `TestKeeperAfterVoteAndTallyDisk`, `TestReplicatedKeeperAfterVoteWithOfflineNodes`, `TestKeeperAfterExpiry` |
+| A relay collects no garbage | `TestRelayKeepsNoSecondCopyOfABatchID` |
+| `send` keeps the total size as of the last frame with events | `TestSendKeepsNothingDerivedFromReceivedFrames/--continuous`, with both counts |
+
+**A blind spot**, of the former test too. A running total of bytes in `send` passes, because later heartbeats change it, and the test searches only for the total at the last event.

@@ -15,3 +15,5 @@
 **Cost.** A loop that repeats after every status 3 does not end by itself, if another command has committed its file and nobody removes or changes that. It was so already for an ID that the relay has forgotten.
 
 **Tests.** `TestEveryRepeatAfterAnOverlapCountsNothingUntilTheFileChanges` and `TestRepeatAfterAnOverlapCountsNothingOnAFullDisk` now expect the status 3, and the same events as before.
+
+**Check.** Another model made `send` ignore the mark of an overlap, and both tests failed.

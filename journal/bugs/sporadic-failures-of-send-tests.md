@@ -17,6 +17,6 @@ A chance match is possible. A `send` that had read no event held about 150 of th
 The test now [repeats with another count](image-precedes-erasure-of-reply.md) if it finds only a word.
 
 **`TestPipeOfAHelperMayLeadToTheOutputUnlessItIsStandardError`** failed once in six runs beside random stalls. Its job was a shell that ran `kill $!; exec sleep 1`. If the helper ends between the two commands, the shell reaps it, and the job rightly succeeds.
-The job is now `cat`, and the test itself terminates the helper.
+The job is now `cat`, and the test itself terminates the helper. Another model took every pipe, and then none, for the output, and the test failed for both.
 
-**`TestBatchWaitsForTheRelayWithTheFileOfItsStart`** failed once in 16 runs beside random stalls of up to 1.2 s. It expected the relay's reason within a `--timeout` of 1 s. Each test that needs an answer before its timeout now has 5 s.
+**`TestBatchWaitsForTheRelayWithTheFileOfItsStart`** failed once in 16 runs beside random stalls of up to 1.2 s. It expected the relay's reason within a `--timeout` of 1 s. Each test that needs an answer before its timeout now has 5 s, with the same assertions. No fault was planted for that.
