@@ -8,6 +8,8 @@
 
 **Fix.** Whether enrollments or reports are due is judged by the time at which the oldest of the reachable siblings' latest polls was sent. A poll that fails before its timeout counts too, so that a sibling without the round hides no shortfall.
 
+**Not changed.** A rerun of that load had the problem once more, for 1.6 s. A node stopped answering just as an enroll window of 6 s opened. At its middle, the other nodes lacked one exit's enrollment, probably since that relay was still failing over. The count is then true of every node that could run the round.
+
 **Cost.** In a replicated tally, the problem appears up to one poll later. It does not appear while every poll of a reachable sibling times out.
 
 **Tests.** `TestPendingPollOfASiblingCausesNoShortfall` fails without the fix, for enrollments, reports and the list. `TestShortfallIsReportedWhilePollsOfSiblingsFail` bounds the cost.
