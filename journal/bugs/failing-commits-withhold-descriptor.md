@@ -1,6 +1,6 @@
 # Failing commits of one round withheld the descriptor of a later one
 
-**Found by** the simulation, seeds 1060193 and 1060232.
+**Found by** the simulation, seeds 1060193, 1060232 and 1103115.
 
 **Symptom.** One of three tally nodes was away, and the other two restarted. A later round was described in time, but every relay got its descriptor after the start, and the round was lost.
 
