@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
@@ -212,7 +213,13 @@ func (o *operator) followStatus(c *collector) {
 		// No remaining generation has a descriptor from which a reset collector could take a file.
 		isReported := func() bool {
 			problems := p.ledger.GetHealth(func(*ledger.Entry, *node.RoundProgress) {}).Problems
-			return slices.ContainsFunc(problems, func(problem node.Problem) bool { return problem.Kind == node.ApprovalMissing })
+			isMissing := func(problem node.Problem) bool {
+				return problem.Kind == node.ApprovalMissing || strings.Contains(problem.Description, "the tally approves no ")
+			}
+			if c.role == tallyRole {
+				problems = p.machine.(interface{ GetHealth() node.Health }).GetHealth().Problems
+			}
+			return slices.ContainsFunc(problems, isMissing)
 		}
 		if last := o.listFilesInUse()[index]; usage.Witness == nil && o.hasLostDisk[c] && isReported() &&
 			!slices.Contains(slices.Concat(status.Measurements, status.Rosters), last.digest) {

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -55,7 +56,7 @@ func (t *Tally) GetHealth() node.Health {
 		}
 	})
 	health.Problems = slices.Concat(health.Problems, problems, t.audits.ListProblems(), t.checkAuditRetention(), t.checkBlockedRelays())
-	if err := t.describer.retry.LastError; err != nil && !t.ledger.LacksSuccessor() {
+	if err := t.findDescriptionError(); err != nil && !t.ledger.LacksSuccessor() {
 		health.Problems = append(health.Problems, node.Problem{
 			Kind:        node.NoDescriptor,
 			Description: fmt.Sprintf("The next round cannot be described: %s.", strings.ReplaceAll(err.Error(), "\n", "; ")),
@@ -63,6 +64,17 @@ func (t *Tally) GetHealth() node.Health {
 		})
 	}
 	return health
+}
+
+// findDescriptionError returns why the next round has no descriptor, or nil. Without a measurement there is no schedule, and so no
+// attempt. An incoming tally, or a node that is catching up, does not need one yet.
+func (t *Tally) findDescriptionError() error {
+	now := t.env.Now()
+	isInForce := t.ledger.GetGenerations().FindByRoundStart(now.Unix()).Tally.PublicKey == t.key
+	if isInForce && len(t.ledger.GetApprovals().Measurements) == 0 && t.ledger.IsReadable() && len(t.ledger.ListTimesFrom(now)) == 0 {
+		return errors.New("the tally approves no measurement")
+	}
+	return t.describer.retry.LastError
 }
 
 // GetAbsence returns the relays that are missing in the oldest round that has started and has no proposal, or nil
