@@ -43,6 +43,8 @@ var errSocketAccess = errors.New("this user needs access to the socket's directo
 func (s *eventSender) sendBatch(ctx context.Context) error {
 	// A job may stop early with status 0 at any signal that it gets. SIGHUP is a stop signal already, except under nohup.
 	otherSignals := slices.DeleteFunc(slices.Clone(forwardedSignals), func(number os.Signal) bool { return number == syscall.SIGHUP })
+	// A caller's timeout can send SIGALRM, which Go's runtime would ignore.
+	otherSignals = append(otherSignals, syscall.SIGALRM)
 	stopping, interrupted, release := watchSignals(ctx, otherSignals...)
 	defer release()
 	hasSignal := watchPendingSignals(append(listStopSignals(), otherSignals...))

@@ -22,9 +22,13 @@ import (
 
 const batchReadBytes = 256 << 10
 
+// compressionSignatures start the files of gzip, bzip2, xz, zstd and zip.
+var compressionSignatures = []string{"\x1f\x8b", "BZh", "\xfd7zXZ", "\x28\xb5\x2f\xfd", "PK\x03\x04"}
+
 var (
-	errChangedInput = errors.New("the file has changed since this command started; send a complete file, or use --follow for a log")
-	errPipedBatch   = errors.New("a batch cannot come from a pipe, socket or terminal, whose end does not show that its writer has succeeded: " +
+	errCompressedInput = errors.New("the file is compressed, expected one JSON object per line: send it with a command such as `-- zcat FILE`")
+	errChangedInput    = errors.New("the file has changed since this command started; send a complete file, or use --follow for a log")
+	errPipedBatch      = errors.New("a batch cannot come from a pipe, socket or terminal, whose end does not show that its writer has succeeded: " +
 		"run the job with `kalcount send --socket PATH -- COMMAND`, or send a complete FILE; for a daemon, add --continuous")
 )
 
@@ -110,9 +114,17 @@ func isNullDevice(info os.FileInfo) bool {
 // readFile fails unless the file still has the expected size and modification time at its end.
 func readFile(file *os.File, offset int64, expected os.FileInfo, splitter *lineSplitter) error {
 	// The position of standard input stays, for a repeat that shares it.
-	events := io.NewSectionReader(splice.Reader{File: file}, offset, math.MaxInt64-offset)
+	events := bufio.NewReaderSize(io.NewSectionReader(splice.Reader{File: file}, offset, math.MaxInt64-offset), batchReadBytes)
+	// The relay would reject every line, and take the batch for one without events.
+	for _, signature := range compressionSignatures {
+		if start, err := events.Peek(len(signature)); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		} else if string(start) == signature {
+			return errCompressedInput
+		}
+	}
 	// The garbage collector erases the decoder's buffers.
-	text := transform.NewReader(bufio.NewReaderSize(events, batchReadBytes), unicode.BOMOverride(transform.Nop))
+	text := transform.NewReader(events, unicode.BOMOverride(transform.Nop))
 	if err := readLines(text, splitter); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package send_test
 import (
 	"io"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -45,6 +46,16 @@ func TestBatchReadsOrdinarySpellingsAlike(t *testing.T) {
 		if strings.Contains(output, "rejected") {
 			t.Errorf("the output is %s", output)
 		}
+	}
+}
+
+func TestCompressedFileIsNoBatchOfRejectedLines(t *testing.T) {
+	t.Parallel()
+	relay, path := startRelay(t), writeFile(t, firstEvent+"\n")
+	assert.RequireNoError(t, exec.Command("gzip", path).Run())
+	startSend(t, relay, path+".gz").expectExit(1, "no event was counted", "compressed")
+	if ids := relay.GetRecord().BatchIDs; len(ids) > 0 {
+		t.Errorf("the relay has the batches %q, with which it would report zeros", ids)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/kalvane/kalcount/internal/stream/runfile"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
 	"github.com/kalvane/kalcount/tests/harness"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 const waitNotice = "waits for its outcome"
@@ -307,6 +308,34 @@ func TestSignalBeforeTheOutcomeLeavesTheBatchUnconfirmed(t *testing.T) {
 			t.Errorf("%q has confirmed its batch after the signal, so a repeat would count twice", arguments)
 		}
 	}
+}
+
+// Go's runtime would ignore this signal, and timeout(1) would then report a failure for a confirmed batch.
+func TestAlarmSignalLeavesTheBatchUnconfirmed(t *testing.T) {
+	t.Parallel()
+	relay := startWithholdingRelay(t)
+	send := startSend(t, relay, writeFile(t, firstEvent))
+	relay.WaitUntil(hasEvent)
+	send.sendSignal(syscall.SIGALRM)
+	relay.Start(streamtest.Behavior{})
+	if send.expectExit(3, "--batch-id"); isConfirmed(relay.GetRecord()) {
+		t.Error("send has confirmed its batch after SIGALRM, so a repeat would count twice")
+	}
+}
+
+func TestRepeatWithAddedEventsSucceedsOnlyIfTheyCount(t *testing.T) {
+	t.Parallel()
+	relay := startWithholdingRelay(t)
+	first := startSend(t, relay, "--", "echo", firstEvent)
+	relay.WaitUntil(hasEvent)
+	first.sendSignal(syscall.SIGKILL).expectExit(-1)
+	relay.Start(streamtest.Behavior{})
+	repeat := startSend(t, relay, "--batch-id", relay.GetRecord().BatchIDs[0], "--", "echo", firstEvent+"\n"+secondEvent)
+	var violation error
+	if repeat.command.Wait() == nil && !slices.Contains(relay.GetRecord().Events, secondEvent) {
+		violation = errors.New("the repeat has exited with 0, and its added event is missing")
+	}
+	knownissue.ExpectFailure(t, "changed-batch-repeat-drops-events", violation, "added event is missing")
 }
 
 func TestSignalAfterTheCommitLeavesTheStatus0(t *testing.T) {
