@@ -67,7 +67,7 @@ func (e *auditExport) writeExport(command *cobra.Command, cfg *config.Config) er
 	id, roundErr := protocol.ParseRoundID(e.round)
 	key, keyErr := config.LoadKey(cfg.IdentityKey)
 	generations, generationsErr := config.LoadNetwork(cfg.Network)
-	if err := errors.Join(roundErr, keyErr, generationsErr); err != nil {
+	if err := errors.Join(roundErr, keyErr, generationsErr, cfg.CheckOutputPath(e.outputPath)); err != nil {
 		return err
 	}
 	if _, err := os.Lstat(e.outputPath); err == nil {

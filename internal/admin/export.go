@@ -18,6 +18,9 @@ import (
 // ExportNetwork writes the collector's network file to path, which must not exist, with the addresses that its running
 // node knows in the generation in force and in later ones.
 func ExportNetwork(ctx context.Context, output io.Writer, cfg *config.Config, path string) error {
+	if err := cfg.CheckOutputPath(path); err != nil {
+		return err
+	}
 	generations, err := config.LoadNetwork(cfg.Network)
 	if err != nil {
 		return err

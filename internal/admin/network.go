@@ -95,6 +95,9 @@ type Proposal struct {
 
 // ProposeSuccessor writes the collector's network file, extended by a successor, to path, which must not exist.
 func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config, path string, proposal Proposal) error {
+	if err := cfg.CheckOutputPath(path); err != nil {
+		return err
+	}
 	if proposal.RoundsAhead < MinRoundsAhead || proposal.RoundsAhead > maxRoundsAhead {
 		return fmt.Errorf("successor would start %d rounds ahead, expected %d to %d", proposal.RoundsAhead, MinRoundsAhead, maxRoundsAhead)
 	}

@@ -46,9 +46,8 @@ var stateFileNames = []string{migrate.VersionName, ledger.RangesName, ledger.Mem
 // is missing or corrupt, or the running node may lack one, it writes the rest and returns an error that says so.
 // With recipients, the file is encrypted so that any one of them can read it.
 func Create(cfg *config.Config, archivePath string, recipients ...age.Recipient) error {
-	parent := filepath.Dir(archivePath)
-	if cfg.Role != config.Relay && config.IsInside(parent, cfg.ApprovedDirectory) && config.IsInside(cfg.ApprovedDirectory, parent) {
-		return fmt.Errorf("%s is in approved_directory, where the node takes any other file for an invalid approval: choose another directory", archivePath)
+	if err := cfg.CheckOutputPath(archivePath); err != nil {
+		return err
 	}
 	// Loading also proves that each installed file is what its name says.
 	if _, err := config.LoadKey(cfg.IdentityKey); err != nil {

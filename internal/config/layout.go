@@ -26,6 +26,15 @@ func (c *Config) checkLayout() (key string, err error) {
 	return "", nil
 }
 
+// CheckOutputPath refuses a command's output file that would make the node's settings invalid.
+func (c *Config) CheckOutputPath(path string) error {
+	parent := filepath.Dir(path)
+	if c.Role != Relay && IsInside(parent, c.ApprovedDirectory) && IsInside(c.ApprovedDirectory, parent) {
+		return fmt.Errorf("%s is in approved_directory, where the node takes any other file for an invalid approval: choose another directory", path)
+	}
+	return nil
+}
+
 // IsInside reports whether the absolute path is directory or lies below it, after following symbolic links.
 func IsInside(path, directory string) bool {
 	relativePath, err := filepath.Rel(storage.ResolveLinks(directory), storage.ResolveLinks(path))

@@ -10,6 +10,8 @@
 
 `init keeper` and `init tally` still dropped an empty `--address` beside another one, as a later model found. The parser of comma-separated lists reads it as no element. They now split the values themselves, and refuse it.
 
+That model also noticed that `network export` could write into `approved/`. It, `network propose` and `audit export` now share the check of `backup`. A command without `--config`, such as `restore`, does not know the directory.
+
 **Cost.** A script that passed an empty value for the default must omit the flag.
 
-**Tests.** `TestOnlyALocationMayNotBeEmpty`, `TestInitOfACollectorRefusesAnEmptyAddress` and `TestBackupIsNotWrittenAmongTheApprovedFiles`.
+**Tests.** `TestOnlyALocationMayNotBeEmpty`, `TestInitOfACollectorRefusesAnEmptyAddress`, `TestNetworkFileIsNotWrittenAmongTheApprovedFiles` and `TestBackupIsNotWrittenAmongTheApprovedFiles`.
