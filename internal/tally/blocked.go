@@ -29,12 +29,15 @@ func (c *collection) checkUnblocked(blocked []identity.PublicKey) error {
 	return c.round.CheckInclusions(c.roster.Roster, inclusions)
 }
 
-// stepUnblocking counts a list that has left too few relays as a delay until it changes. Otherwise the round could close between
-// the retries of two unblocked relays.
+// stepUnblocking counts a block as a delay until it is lifted, if the ended round has had too few relays. Otherwise the round could
+// close between the retries of two unblocked relays.
 func (t *Tally) stepUnblocking(r *round, now time.Time) {
 	c := r.collection
 	blocked := t.listBlockedRelays()
-	if !slices.Equal(blocked, r.blockedRelays) && !now.Before(c.round.Times.GetEndTime()) && c.checkUnblocked(r.blockedRelays) != nil {
+	state := &r.coordinator
+	hasShortfall := !state.extendedDeadline.IsZero() || state.snapshot != nil && state.snapshot.shortfall != nil
+	isLifted := !now.Before(c.round.Times.GetEndTime()) && len(listMissingKeys(r.blockedRelays, blocked)) > 0
+	if isLifted && (hasShortfall || c.checkUnblocked(r.blockedRelays) != nil) {
 		c.recordDelay(now)
 	}
 	r.blockedRelays = blocked

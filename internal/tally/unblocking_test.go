@@ -29,3 +29,20 @@ func TestRelaysHaveTimeToRetryAfterAListThatWasTooLong(t *testing.T) {
 		}
 	}
 }
+
+// The list alone leaves enough relays. Relay 6 returns just after relay 7 is unblocked, and meets the threshold.
+func TestUnblockedRelayHasTimeToRetryInARoundWithTooFewReports(t *testing.T) {
+	for _, extensionCount := range []time.Duration{0, 1} {
+		c := newReportingCluster(t, 1)
+		c.blockRelays(7)
+		c.sendReports(0x3f)
+		c.requireBlock(c.sendToNode(0, 7, c.contributions[7].Report))
+		c.advanceTo(c.round.GetReportDeadline().Add(extensionCount*c.Measurement.Schedule.ReportGrace - 300*time.Millisecond))
+		c.settings.BlockedRelays = nil
+		c.advanceBy(50 * time.Millisecond)
+		c.sendReports(0x40)
+		c.advanceBy(failover.ComputeRetryLimit(c.round))
+		c.sendReports(0x80)
+		c.requireTotal(0xff)
+	}
+}

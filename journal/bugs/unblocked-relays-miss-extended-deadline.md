@@ -6,10 +6,12 @@
 
 **Cause.** The refused relays retry within an eighth of the grace period. The first to do so met the threshold, and the round closed before the others had.
 
-**Fix.** When a list that left too few relays changes after the round's end, that counts as a delay of reports. The deadline is then at least a quarter of the grace period away.
+**Fix.** When a relay leaves the list after the end of a round that has too few, that counts as a delay of reports. The deadline is then at least a quarter of the grace period away.
+
+At first that applied only if the list alone left too few. Another model then got 17 of 19 relays, with 5 absent and 4 blocked. A shortfall in the coordinator's scan now counts too.
 
 **Not chosen.** Counting each refusal as a delay. That would also [pause the descriptors](failing-commits-withhold-descriptor.md), and hide `too_few_relays`, for as long as the list stays.
 
 **Cost.** If another relay is absent, the result can come that much later.
 
-**Test.** `TestRelaysHaveTimeToRetryAfterAListThatWasTooLong` fails without the fix.
+**Tests.** `TestRelaysHaveTimeToRetryAfterAListThatWasTooLong` and `TestUnblockedRelayHasTimeToRetryInARoundWithTooFewReports` fail without the fix.
