@@ -231,6 +231,8 @@ func (t *Tracker) explainRejectedCut(round *Round, boundary int64, predecessor, 
 		return slowBootClockProblem
 	case t.isCutRefuted(boundary, h) || t.isPredecessorRefuted(boundary, predecessor):
 		return refutedCutProblem
+	case t.Timeline.hidesAssumedOffset(predecessor, h):
+		return uncheckedCutProblem
 	}
 	return nil
 }

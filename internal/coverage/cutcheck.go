@@ -101,6 +101,14 @@ func (t *Tracker) isPredecessorRefuted(boundary int64, predecessor Heartbeat) bo
 	return lowest > boundary+maxCutError
 }
 
+// hidesAssumedOffset reports whether a wrong clock has been set or suspended before predecessor, and has jumped forward again
+// before h. A check of h then says nothing about the frames up to predecessor.
+func (t *Timeline) hidesAssumedOffset(predecessor, h Heartbeat) bool {
+	preceding := t.findPrecedingReading(predecessor.Instant)
+	return preceding != nil && preceding.leavesOffsetOpen(predecessor) && h.Instant.Boot == predecessor.Instant.Boot &&
+		h.Date-predecessor.Date-(h.Instant.Uptime-predecessor.Instant.Uptime) > maxCutError
+}
+
 // findRefutation returns the problem of a cut that checkCuts has refuted, or nil.
 func (c *cut) findRefutation() *Problem {
 	if !c.Heartbeat.exists() {

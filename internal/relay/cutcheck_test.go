@@ -108,6 +108,11 @@ func TestWrongClockAndASuspensionWithinAnOutage(t *testing.T) {
 			f.suspendMachine(50, 55)
 			f.stepClockAt(63.5, offset)
 		}), bothExcluded},
+		"behind, and set between the boundary and the cut": {startOutage(-2*offset, func(f *fixture) {
+			f.suspendMachine(50, 54)
+			f.stepClockAt(61.7, 2*offset)
+		}), bothExcluded},
+		"ahead, and suspended across the boundary": {startOutage(offset, func(f *fixture) { f.suspendMachine(59, 63) }), []int64{59, 57}},
 		"ahead, and set before the suspension": {startOutage(offset, func(f *fixture) {
 			f.stepClockAt(45, -offset)
 			f.suspendMachine(50, 55)
@@ -147,4 +152,26 @@ func TestClockErrorThatEndsBeforeABootsFirstReading(t *testing.T) {
 		f.stepClockAt(63.5, 3*time.Second)
 	})
 	knownissue.ExpectFailure(t, "clock-error-ends-before-first-reading", findViolation(stepped, 59), "has 62 events")
+}
+
+// The clock is right. The answer to the boot's first request waits for 3.5 s in the suspended machine.
+func TestSuspensionDuringABootsFirstRequest(t *testing.T) {
+	f := newFixture(t, oneSource).setAllowance(14 * time.Second)
+	d := f.startDaemon()
+	f.advanceTo(53)
+	f.powerOff(d)
+	f.powerOn()
+	f.startDaemon()
+	f.advanceTo(62)
+	f.tally.nodes[0].latency, f.tally.nodes[0].answerDelay = 400*time.Millisecond, 3700*time.Millisecond
+	f.startRelay()
+	f.suspendMachine(62.2, 65.7)
+	f.advanceTo(65.8)
+	f.tally.nodes[0].latency, f.tally.nodes[0].answerDelay = 0, 0
+	f.advanceTo(72)
+	var violation error
+	if !f.readReport(0).IsAllocated() {
+		violation = fmt.Errorf("the round has no report: %+v", f.relay.GetHealth().Rounds)
+	}
+	knownissue.ExpectFailure(t, "suspension-in-first-request-costs-rounds", violation, "has misplaced the round's start or end")
 }
