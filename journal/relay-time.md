@@ -33,3 +33,5 @@ The same load ran again while the rules for [restarts](bugs/revert-before-a-rebo
 | 5137cc8c | | 1,302 | 0 |
 
 The 18 were in three consecutive rounds, and 16 of them were relays without a batch in the same round. That fits a stall of the shared disk, which was not measured; the later runs used a tmpfs. The one was an undated source that was over 0.5 s late at a boundary. Tests shared the cores in the first three runs. None of the 19 was replayed.
+
+With [the check of cuts](bugs/boot-without-reading-moves-events.md), three new seeds ran on a tmpfs and on cores without other tests, 1,800 relay-rounds of them with an `interval`. They had no wrong total and no false dispute in 5,082 relay-rounds, and no burst like those 18. The checker flagged one exclusion: a clock that was 6.6 s behind at a boot jumped to 2.4 s ahead just before the boundary. The checker tolerates a move within `max_source_gap`, whereas the relay now refutes that cut. In a replay with a longer step, the old code moved 3 s of events, and the new code excluded the relay.

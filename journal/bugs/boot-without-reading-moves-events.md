@@ -23,7 +23,7 @@
 | Right | 72 | 0, 0 | 3, in which a pause before the boot's first reading has left the clock behind |
 | Wrong | 720 | 243, 34 | 31, each with a suspension or a pause |
 
-On real processes, the finders' four matrices of reboots (114 cases) had no new exclusion of a right clock. The 34 are [an error that ends before the first reading](clock-error-ends-before-first-reading.md). A stale first reading after a boot also costs both rounds, if a daemon has passed their boundary before it.
+On real processes, the finders' four matrices of reboots (114 cases) had no new exclusion of a right clock. The 34 are [an error that ends before the first reading](clock-error-ends-before-first-reading.md). A stale first reading after a boot also costs both rounds, if a daemon has passed their boundary before it: 6 of 6 relays did when all collectors were 3 s behind for 10 s. A fast clock that is set just after that reading gives the same answers.
 
 **Test.** The seven cases of `TestBootWithoutATimelyReadingMovesNoEvent` that expect an exclusion fail without the fix. The other four require inclusion.
 
