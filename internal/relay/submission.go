@@ -53,6 +53,8 @@ type submission struct {
 	runningUpload   requestTarget
 	retry           node.Retry
 	needsEnrollment bool
+	// isRefused is set if the latest attempt that has ended was refused as unavailable. retry forgets that at a change of target.
+	isRefused bool
 	// isSealHeld is set once every keeper has held the enrollment of the report.
 	isSealHeld bool
 	// needsReport is set while the tally waits for the report that it must subtract.
@@ -245,6 +247,7 @@ func callTally[Response any](r *Relay, l *link, round *roundState, request proto
 func (r *Relay) endAttempt(l *link, round *roundState, err error) {
 	s := &round.submission
 	s.grant = grantWait{}
+	s.isRefused = protocol.HasRefusalCode(err, protocol.Unavailable)
 	s.retry.End(r.env, err, failover.ComputeRetryLimit(round.Round))
 	switch {
 	case err == nil:

@@ -76,13 +76,14 @@ func (s *submission) pollEarlierUpload(l *link, alarm *node.Alarm) bool {
 }
 
 // pollEarlierRound reports whether the report of round yields to an earlier round, whose deadline comes first and whose requests
-// would wait behind the upload. It does so for half a stall timeout without progress, since the earlier round may be lost.
+// would wait behind the upload. It does so for half a stall timeout without progress, since the earlier round may be lost,
+// and not at all while the tally refuses that round.
 func (l *link) pollEarlierRound(round *roundState, alarm *node.Alarm) bool {
 	s := &round.submission
 	needsLink := func(earlier *roundState) bool {
 		other := &earlier.submission
 		isReportSent := other.runningUpload.kind == reportRequest
-		return earlier.ID < round.ID && earlier.Phase == sealed && other.target.kind != noRequest && !isReportSent
+		return earlier.ID < round.ID && earlier.Phase == sealed && other.target.kind != noRequest && !isReportSent && !other.isRefused
 	}
 	return s.target.kind == reportRequest && !s.retry.IsRunning() && slices.ContainsFunc(l.rounds, needsLink) &&
 		!alarm.PollElapsed(s.yieldStart, failover.ComputeStallTimeout(round.Round)/2)

@@ -109,3 +109,21 @@ func TestEarlierRoundsReportPrecedesALaterOne(t *testing.T) {
 		t.Errorf("the reports arrived at %s and %s, expected the first round's first", first, second)
 	}
 }
+
+// The tally's nodes refuse the first round's report, as while its shards wait for a majority.
+func TestReportDoesNotYieldToARefusedRound(t *testing.T) {
+	f, shard := newClusterFixture(t, 1)
+	f.announceRounds()
+	f.advanceTo(59)
+	shard[0].reportRefusal = protocol.Refuse(protocol.Unavailable, "no reports")
+	f.advanceTo(119)
+	shard[0].requests = nil
+	f.advanceTo(120.2)
+	isLaterReport := func(request protocol.Message) bool {
+		report, isReport := request.(*protocol.Report)
+		return isReport && report.Round == roundID+60
+	}
+	if !slices.ContainsFunc(shard[0].requests, isLaterReport) {
+		t.Error("the second round's report has not left 0.2 s after its end")
+	}
+}
