@@ -39,6 +39,7 @@ func (t *Tally) stepUnblocking(r *round, now time.Time) {
 	isLifted := !now.Before(c.round.Times.GetEndTime()) && len(listMissingKeys(r.blockedRelays, blocked)) > 0
 	if isLifted && (hasShortfall || c.checkUnblocked(r.blockedRelays) != nil) {
 		c.recordDelay(now)
+		state.unblockedAt = now
 	}
 	r.blockedRelays = blocked
 }

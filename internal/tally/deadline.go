@@ -33,7 +33,7 @@ func (r *round) clampStoredTimes(now time.Time) {
 	}
 	c := r.collection
 	state := &r.coordinator
-	clampTimes(&state.lastJoinWait, &state.lastRecordLoss, &r.progress.lastKeeperOutage, &r.progress.lastShardOutage, &r.progress.keeperLossAt)
+	clampTimes(&state.lastJoinWait, &state.lastRecordLoss, &state.unblockedAt, &r.progress.lastKeeperOutage, &r.progress.lastShardOutage, &r.progress.keeperLossAt)
 	for slot := range r.progress.siblings {
 		sibling := &r.progress.siblings[slot]
 		clampTimes(&sibling.responsiveness.changedAt, &sibling.reachedKeepersAt, &sibling.serviceStart, &sibling.serviceConfirmedAt)

@@ -45,6 +45,8 @@ type coordinator struct {
 	lastJoinWait time.Time
 	// lastRecordLoss is when a scan last found that a shard has lost records. Their relays need time to report again.
 	lastRecordLoss time.Time
+	// unblockedAt is when stepUnblocking has last found a delay. The retryDeadline counts from then, as from the end of an outage.
+	unblockedAt time.Time
 	// deadline is the one at which this node has begun to close the shards.
 	deadline time.Time
 	// proposalTime is when this node expects to have a pending proposal. It is zero unless isActive is set.
@@ -112,7 +114,7 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 		state.retryDeadline = time.Time{}
 	} else if latest != nil && latest.shortfall == nil && !latest.isFinal && alarm.PollDeadline(deadline) {
 		if state.retryDeadline.IsZero() {
-			state.retryDeadline = computeRetryDeadline(c.round, outageEnd)
+			state.retryDeadline = computeRetryDeadline(c.round, findLatest(outageEnd, state.unblockedAt))
 		}
 		deadline = findLatest(deadline, state.retryDeadline)
 	}

@@ -46,3 +46,28 @@ func TestUnblockedRelayHasTimeToRetryInARoundWithTooFewReports(t *testing.T) {
 		c.requireTotal(0xff)
 	}
 }
+
+// The deadline can no longer move, so the relays get half of the time that remains.
+func TestUnblockedRelaysHaveTimeToRetryShortlyBeforeTheExpiry(t *testing.T) {
+	c := newReportingCluster(t, 1)
+	c.blockRelays(6, 7)
+	c.sendReports(0x3f)
+	c.advanceTo(c.round.Times.GetExpiryTime().Add(-4 * time.Second))
+	c.settings.BlockedRelays = nil
+	c.advanceBy(50 * time.Millisecond)
+	c.sendReports(0x40)
+	c.advanceBy(failover.ComputeRetryLimit(c.round))
+	c.sendReports(0x80)
+	c.requireTotal(0xff)
+}
+
+func TestAbsentRelayCostsNoRoundThatIsUnblockedShortlyBeforeTheExpiry(t *testing.T) {
+	c := newReportingCluster(t, 1)
+	c.blockRelays(6, 7)
+	c.sendReports(0x3f)
+	c.advanceTo(c.round.Times.GetExpiryTime().Add(-4 * time.Second))
+	c.settings.BlockedRelays = nil
+	c.advanceBy(50 * time.Millisecond)
+	c.sendReports(0x40)
+	c.requireTotal(0x7f)
+}

@@ -10,8 +10,10 @@
 
 At first that applied only if the list alone left too few. Another model then got 17 of 19 relays, with 5 absent and 4 blocked. A shortfall in the coordinator's scan now counts too.
 
+That model also emptied the list in the last half of a grace period before the expiry, when the deadline no longer moves, and got 16 of 23. The relays now get the time that follows a late outage: a quarter of the grace period, or half of what remains. Delays on slow links do not get it, since their closing needs that time.
+
 **Not chosen.** Counting each refusal as a delay. That would also [pause the descriptors](failing-commits-withhold-descriptor.md), and hide `too_few_relays`, for as long as the list stays.
 
 **Cost.** If another relay is absent, the result can come that much later.
 
-**Tests.** `TestRelaysHaveTimeToRetryAfterAListThatWasTooLong` and `TestUnblockedRelayHasTimeToRetryInARoundWithTooFewReports` fail without the fix.
+**Tests.** `TestRelaysHaveTimeToRetryAfterAListThatWasTooLong`, `TestUnblockedRelayHasTimeToRetryInARoundWithTooFewReports` and `TestUnblockedRelaysHaveTimeToRetryShortlyBeforeTheExpiry` fail without the fix.
