@@ -4,7 +4,7 @@
 
 **Symptom.** A collector does not answer a restore. When it returns, the restored node resets again, and drops the approvals since. `status` reports them as missing.
 
-It also drops an installed successor without a result. In seed 1103641 of `-profile commands`, a keeper refused the restored tally until it installed a forced successor. Its first answer then made the tally drop that successor, and no round followed.
+It also drops an installed successor without a result. In seed 1103641 of `-profile commands`, a keeper refused the restored tally until it installed a forced successor. Its first answer then made the tally drop that successor, and no round followed. Another model found the same sequence at a keeper with an old disk, in seed 1134092.
 
 **Cause.** Only that collector has the ID of some lost command, so the first reset could not take it over.
 
