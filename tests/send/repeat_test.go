@@ -229,6 +229,7 @@ func TestEveryRepeatAfterAnOverlapCountsNothingUntilTheFileChanges(t *testing.T)
 		for range 2 {
 			startSend(t, relay, path).expectExit(3, "has committed this file", "do not repeat", "touch")
 		}
+		startSend(t, relay, "--batch-id", relay.GetRecord().BatchIDs[0], path).expectExit(3, "has committed this file")
 		assert.RequireNoError(t, rewriteFile(path, secondEvent))
 		startSend(t, relay, path).expectExit(3, "touch")
 		assert.RequireNoError(t, rewriteFile(path, firstEvent))
