@@ -102,11 +102,17 @@ func (t *Tracker) isPredecessorRefuted(boundary int64, predecessor Heartbeat) bo
 }
 
 // hidesAssumedOffset reports whether a wrong clock has been set or suspended before predecessor, and has jumped forward again
-// before h. A check of h then says nothing about the frames up to predecessor.
+// before h, or may have in a reboot that no reading has followed. A check of h then says nothing about the earlier frames.
 func (t *Timeline) hidesAssumedOffset(predecessor, h Heartbeat) bool {
 	preceding := t.findPrecedingReading(predecessor.Instant)
-	return preceding != nil && preceding.leavesOffsetOpen(predecessor) && h.Instant.Boot == predecessor.Instant.Boot &&
-		h.Date-predecessor.Date-(h.Instant.Uptime-predecessor.Instant.Uptime) > maxCutError
+	if preceding == nil || !preceding.leavesOffsetOpen(predecessor) {
+		return false
+	}
+	if h.Instant.Boot != predecessor.Instant.Boot {
+		_, _, readingCount := t.estimateByLaterReadings(predecessor)
+		return readingCount == 0
+	}
+	return h.Date-predecessor.Date-(h.Instant.Uptime-predecessor.Instant.Uptime) > maxCutError
 }
 
 // findRefutation returns the problem of a cut that checkCuts has refuted, or nil.

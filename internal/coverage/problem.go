@@ -47,7 +47,7 @@ var (
 	refutedCutProblem = NewProblem(clockAction,
 		"a later reading of the collectors' time shows that this machine's clock has misplaced the round's start or end by over 1s")
 	uncheckedCutProblem = NewProblem(clockAction,
-		"this machine's clock was wrong, and has jumped twice between the last reading of the collectors' time and the round's start or end")
+		"this machine's clock was wrong, and has jumped twice, or once before a reboot, between the last reading and the round's start or end")
 	unverifiedRebootProblem = NewProblem("reboot while the tally is reachable, and stop the relay before its proxy and the network",
 		"the relay has had no answer of the tally just before this machine's reboot, so a revert to a snapshot could pass for the downtime")
 	possibleRevertProblem = NewProblem("before a snapshot or a suspension, stop the daemon, and then the relay while the tally is reachable",

@@ -112,6 +112,10 @@ func TestWrongClockAndASuspensionWithinAnOutage(t *testing.T) {
 			f.suspendMachine(50, 54)
 			f.stepClockAt(61.7, 2*offset)
 		}), bothExcluded},
+		"behind, and set by a reboot before the cut": {startOutage(-2*offset, func(f *fixture) {
+			f.suspendMachine(50, 54)
+			f.restartInReadingWait(f.reboot(f.daemons[0], 62, 62.5, 2*offset), 63.6)
+		}), bothExcluded},
 		"ahead, and suspended across the boundary": {startOutage(offset, func(f *fixture) { f.suspendMachine(59, 63) }), []int64{59, 57}},
 		"ahead, and set before the suspension": {startOutage(offset, func(f *fixture) {
 			f.stepClockAt(45, -offset)

@@ -8,8 +8,8 @@
 
 **Fix.** [The next readings check such a cut](boot-without-reading-moves-events.md). They count back by the uptime alone, because the clock may be set again before them.
 
-Another model then set the clock between the boundary and the cut, whose date was so right (286 of 262 events). The heartbeat before it is not stored, so a cut at such a second jump is rejected at once.
+Another model then set the clock between the boundary and the cut, whose date was so right (286 of 262 events). The heartbeat before it is not stored, so a cut at such a second jump is rejected at once. So is one after a reboot, which can set the clock, unless a reading has checked that heartbeat.
 
-**Cost.** A relay loses both rounds if its clock was wrong at the last reading, has been set, and is suspended across the boundary, or suspended or rebooted between the cut and the next reading.
+**Cost.** A relay loses both rounds if its clock was wrong at the last reading, has been set, and is suspended or rebooted across the boundary, or between the cut and the next reading.
 
-**Test.** Four cases of `TestWrongClockAndASuspensionWithinAnOutage` fail without the fix. The other three require inclusion.
+**Test.** Five cases of `TestWrongClockAndASuspensionWithinAnOutage` fail without the fix. The other three require inclusion.
