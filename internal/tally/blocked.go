@@ -33,7 +33,7 @@ func (c *collection) checkUnblocked(blocked []identity.PublicKey) error {
 // close between the retries of two unblocked relays.
 func (t *Tally) stepUnblocking(r *round, now time.Time) {
 	c := r.collection
-	blocked := t.listBlockedRelays()
+	blocked := t.announcer.blockedRelays
 	state := &r.coordinator
 	hasShortfall := !state.extendedDeadline.IsZero() || state.snapshot != nil && state.snapshot.shortfall != nil
 	isLifted := !now.Before(c.round.Times.GetEndTime()) && len(listMissingKeys(r.blockedRelays, blocked)) > 0

@@ -121,6 +121,7 @@ func (t *Tally) Step() time.Time {
 	t.updateRounds()
 	timing := t.ledger.GetTiming()
 	t.stepOutageDetector(timing)
+	t.announcer.blockedRelays = t.listBlockedRelays()
 	roundCount := len(t.rounds)
 	t.priority.busyKeepers = nil
 	t.priority.hasSlowClosing = false

@@ -12,6 +12,10 @@ At first that applied only if the list alone left too few. Another model then go
 
 That model also emptied the list in the last half of a grace period before the expiry, when the deadline no longer moves, and got 16 of 23. The relays now get the time that follows a late outage: a quarter of the grace period, or half of what remains. Delays on slow links do not get it, since their closing needs that time.
 
+**What remains** is the limit of a late outage. If the list is shortened within two retry intervals of the expiry, the round closes before every relay has retried: 18 of 23 in that model's run. Waiting longer would leave no time for the votes.
+
+**Mistake.** At first each round built the list again in every step. With 20,000 keys that took the tally from 5.2 to 12.6 s of CPU time. The rounds now share the step's one list; that was not measured again.
+
 **Not chosen.** Counting each refusal as a delay. That would also [pause the descriptors](failing-commits-withhold-descriptor.md), and hide `too_few_relays`, for as long as the list stays.
 
 **Cost.** If another relay is absent, the result can come that much later.
