@@ -179,3 +179,25 @@ func TestSuspensionDuringABootsFirstRequest(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "suspension-in-first-request-costs-rounds", violation, "has misplaced the round's start or end")
 }
+
+// The clock is right, and the collectors' time is 3 s behind only for the boot's first readings.
+func TestWrongCollectorsTimeAtABootsFirstReading(t *testing.T) {
+	f := newFixture(t, oneSource).setAllowance(14 * time.Second)
+	d := f.startDaemon()
+	f.advanceTo(53)
+	f.powerOff(d)
+	f.powerOn()
+	f.tally.timeOffset = -3 * time.Second
+	f.startRelay()
+	f.isCutOff = true
+	f.restartInReadingWait(f.startDaemon(), 62)
+	f.isCutOff = false
+	f.advanceTo(66)
+	f.tally.timeOffset = 0
+	f.advanceTo(72)
+	var violation error
+	if !f.readReport(0).IsAllocated() {
+		violation = fmt.Errorf("the round has no report: %+v", f.relay.GetHealth().Rounds)
+	}
+	knownissue.ExpectFailure(t, "suspension-in-first-request-costs-rounds", violation, "has misplaced the round's start or end")
+}
