@@ -16,6 +16,8 @@ The last now runs with queues for small messages. Another model saw it fail with
 
 Those seeds had four further causes, which are fixed: [fetches of the history](history-delays-join.md), [withheld descriptors](closing-withholds-descriptor.md), [repeated requests for a proposal](tally-repeats-transfers.md) and [a false reason](reason-denies-fetched-result.md). One or two of the three seeds still failed in each of three runs during those fixes, and one in a run before them. None had a wrong total, or excluded a relay that the check requires. On busy cores all three fail.
 
+Two later seeds on the same links fail too, and were not traced. In 7505 a round that the check requires is aborted with 6 of 8 reports, after two other aborts. In 7507 a node lists a published round as `unconfirmed` after the expiry, for lack of receipts. Neither has a wrong total.
+
 The shipped schedule has a grace period of 900 such round trips, and 20 hours until the expiry.
 
 **Failed attempts.**
